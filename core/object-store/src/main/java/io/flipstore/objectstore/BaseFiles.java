@@ -41,7 +41,7 @@ public final class BaseFiles implements Serializable {
     }
     BuildId id = new BuildId(buildId);
     String key = BucketLayout.getPartitionKey(table, id, partition);
-    BlobReader file = new BlobReader(store, key);
+    BlobReader file = new BlobReader(store.withLongRetries(), key);
     try {
       return Optional.of(
           new BasePartition(

@@ -4,16 +4,15 @@ import io.flipstore.format.PositionalReader;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 
-/** Reads one object, in ranges or as a stream. Thread-safe. */
+/**
+ * Reads one object, in ranges or as a stream, and resumes after a broken connection. Thread-safe.
+ */
 public record BlobReader(BlobStore store, String key) implements PositionalReader {
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
-
   @Override
   public void readFully(long offset, ByteBuffer destination) throws IOException {
     int length = destination.remaining();
-    try (BlobDownload download = store.openRange(key, offset, length, PROGRESS_TIMEOUT)) {
+    try (BlobDownload download = openRange(offset, length)) {
       new DataInputStream(download)
           .readFully(
               destination.array(), destination.arrayOffset() + destination.position(), length);
@@ -22,6 +21,11 @@ public record BlobReader(BlobStore store, String key) implements PositionalReade
 
   /** Streams the whole object. */
   public BlobDownload openStream() throws IOException {
-    return store.openRange(key, 0, Long.MAX_VALUE, PROGRESS_TIMEOUT);
+    return openRange(0, Long.MAX_VALUE);
+  }
+
+  /** Streams {@code length} bytes from {@code offset}, or fewer if the object ends first. */
+  public BlobDownload openRange(long offset, long length) throws IOException {
+    return new ResumingDownload(store, key, offset, length);
   }
 }

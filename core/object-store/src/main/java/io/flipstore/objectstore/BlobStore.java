@@ -10,7 +10,8 @@ import java.util.Optional;
 
 /**
  * A bucket of objects. Keys are relative to the configured prefix. An object becomes visible whole
- * or not at all. Every call blocks, retries transient errors and has a timeout. Thread-safe.
+ * or not at all. Every call blocks, retries transient errors by its {@link RetryPolicy} and has a
+ * timeout. Thread-safe.
  */
 public interface BlobStore extends AutoCloseable {
   /**
@@ -32,20 +33,29 @@ public interface BlobStore extends AutoCloseable {
     return this;
   }
 
-  /** Makes later reads and listings retry transient errors for minutes. For a long job's input. */
-  default void enableLongRetries() {}
+  /**
+   * Returns a view of this store with {@link RetryPolicy#LONG}, which is the same object at each
+   * call. Closing either closes both.
+   */
+  default BlobStore withLongRetries() {
+    return this;
+  }
+
+  default RetryPolicy getRetryPolicy() {
+    return RetryPolicy.SHORT;
+  }
+
+  /** Returns the kind of error, such as "status 503", that has been delaying a running request. */
+  default Optional<String> findRetriedError() {
+    return Optional.empty();
+  }
 
   void put(String key, byte[] content) throws IOException;
 
-  /** As {@link #put}, but retries transient errors for minutes. For the result of a long job. */
-  default void putWithLongRetries(String key, byte[] content) throws IOException {
-    put(key, content);
-  }
-
   /**
-   * Uploads a file without buffering it in the heap, and retries transient errors for minutes. It
-   * fails unless the stored object has the digest {@code sha256}. If the store does not confirm
-   * that digest, the object is read back.
+   * Uploads a file without buffering it in the heap, always with {@link RetryPolicy#LONG}. It fails
+   * unless the stored object has the digest {@code sha256}. If the store does not confirm that
+   * digest, the object is read back.
    */
   void putFile(String key, Path file, Sha256 sha256) throws IOException;
 
@@ -79,11 +89,6 @@ public interface BlobStore extends AutoCloseable {
     return 0;
   }
 
-  /** Combines {@link #putIfAbsent} and {@link #putWithLongRetries}. */
-  default boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
-    return putIfAbsent(key, content);
-  }
-
   /** Combines {@link #putIfAbsent} and {@code putFile}. */
   boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256) throws IOException;
 
@@ -103,8 +108,10 @@ public interface BlobStore extends AutoCloseable {
   }
 
   /**
-   * Streams {@code length} bytes from {@code offset}, or fewer if the object ends first. The open
-   * and each read fail once they have been blocked for {@code progressTimeout}.
+   * Streams {@code length} bytes from {@code offset}, or fewer if the object ends first. Each
+   * attempt to open it and each read fail once they have been blocked for {@code progressTimeout}.
+   * With {@link RetryPolicy#SHORT}, that also ends the retries. {@link BlobReader} resumes a failed
+   * read.
    *
    * @param length {@link Long#MAX_VALUE} reads to the end
    * @throws BlobNotFoundException if the object does not exist

@@ -84,12 +84,12 @@ public final class BuildRepository {
   public boolean createFile(String key, FileHandle file, Sha256 sha256) throws IOException {
     if (file.getSizeBytes() > S3BlobStore.MAX_SINGLE_PUT_BYTES) {
       // After a restart, MinIO lists an incomplete multipart upload only for its exact key.
-      store.putWithLongRetries(key + BucketLayout.UPLOAD_SUFFIX, new byte[0]);
+      store.withLongRetries().put(key + BucketLayout.UPLOAD_SUFFIX, new byte[0]);
     }
     if (store.putFileIfAbsent(key, file, sha256)) {
       return true;
     }
-    try (InputStream content = new BlobReader(store, key).openStream()) {
+    try (InputStream content = new BlobReader(store.withLongRetries(), key).openStream()) {
       return Sha256.hashStream(content).equals(sha256);
     }
   }
@@ -250,8 +250,9 @@ public final class BuildRepository {
     String key = BucketLayout.getManifestKey(manifest.table(), manifest.buildId());
     byte[] content = ManifestCodec.encode(manifest);
     UnreadableRecordException.checkSize(key, content, ManifestCodec.MAX_BYTES);
-    if (!store.putIfAbsentWithLongRetries(key, content)
-        && !Arrays.equals(store.get(key, ManifestCodec.MAX_BYTES).orElse(null), content)) {
+    if (!store.withLongRetries().putIfAbsent(key, content)
+        && !Arrays.equals(
+            store.withLongRetries().get(key, ManifestCodec.MAX_BYTES).orElse(null), content)) {
       throw new IOException(describeForeignObject(key));
     }
   }

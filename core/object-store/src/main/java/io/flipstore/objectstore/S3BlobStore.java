@@ -33,9 +33,14 @@ final class S3BlobStore implements BlobStore {
   private static final int PAGE_ENTRY_COUNT = 1_000;
 
   private final S3Bucket bucket;
+  private final @Nullable BlobStore longRetryView;
 
   S3BlobStore(S3Bucket bucket) {
     this.bucket = bucket;
+    longRetryView =
+        bucket.retryPolicy == RetryPolicy.LONG
+            ? null
+            : new S3BlobStore(new S3Bucket(bucket, RetryPolicy.LONG));
   }
 
   @Override
@@ -44,8 +49,18 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
-  public void enableLongRetries() {
-    bucket.enableLongRetries();
+  public BlobStore withLongRetries() {
+    return longRetryView == null ? this : longRetryView;
+  }
+
+  @Override
+  public RetryPolicy getRetryPolicy() {
+    return bucket.retryPolicy;
+  }
+
+  @Override
+  public Optional<String> findRetriedError() {
+    return bucket.requests.findRetriedError();
   }
 
   @Override
@@ -56,25 +71,15 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
-  public void putWithLongRetries(String key, byte[] content) throws IOException {
-    bucket
-        .locateObject(key)
-        .putObject(
-            RequestBody.fromBytes(content),
-            Sha256.hashBytes(content),
-            Set.of(PutOption.LONG_RETRIES));
-  }
-
-  @Override
   public void putFile(String key, Path file, Sha256 sha256) throws IOException {
     try (FileHandle handle = FileHandle.open(file)) {
-      putVerifiedFile(key, handle, sha256, Set.of(PutOption.LONG_RETRIES, PutOption.UNSIGNED_BODY));
+      putVerifiedFile(key, handle, sha256, Set.of(PutOption.UNSIGNED_BODY));
     }
   }
 
   private void putVerifiedFile(String key, FileHandle file, Sha256 sha256, Set<PutOption> options)
       throws IOException {
-    S3Location location = bucket.locateObject(key);
+    S3Location location = bucket.locateObject(key).withLongRetries();
     if (file.getSizeBytes() > MAX_SINGLE_PUT_BYTES) {
       try (S3Upload upload = new S3Upload(location, S3Upload.PART_BYTES, S3Upload.MAX_PART_COUNT)) {
         file.openStream(0).transferTo(upload);
@@ -91,11 +96,9 @@ final class S3BlobStore implements BlobStore {
   }
 
   private void verifyContent(String key, FileHandle file, Sha256 expected) throws IOException {
-    S3Location location = bucket.locateObject(key);
+    S3Location location = bucket.locateObject(key).withLongRetries();
     Sha256 actual =
-        location.readObject(
-            location.createOverrides(file.getSizeBytes(), /* hasLongRetries= */ true),
-            Sha256::hashStream);
+        location.readObject(location.createOverrides(file.getSizeBytes()), Sha256::hashStream);
     if (!actual.equals(expected)) {
       throw new CorruptFileException(location.toString(), "SHA-256 checksum", expected, actual);
     }
@@ -103,12 +106,17 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
-    return createObject(key, content, Set.of(PutOption.IF_ABSENT));
-  }
-
-  @Override
-  public boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
-    return createObject(key, content, Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
+    try {
+      bucket
+          .locateObject(key)
+          .putObject(
+              RequestBody.fromBytes(content),
+              Sha256.hashBytes(content),
+              Set.of(PutOption.IF_ABSENT));
+      return true;
+    } catch (S3Errors.ObjectExistsException e) {
+      return false;
+    }
   }
 
   @Override
@@ -126,31 +134,15 @@ final class S3BlobStore implements BlobStore {
     return bucket.getEndpointIndex(key);
   }
 
-  private boolean createObject(String key, byte[] content, Set<PutOption> options)
-      throws IOException {
-    try {
-      bucket
-          .locateObject(key)
-          .putObject(RequestBody.fromBytes(content), Sha256.hashBytes(content), options);
-      return true;
-    } catch (S3Errors.ObjectExistsException e) {
-      return false;
-    }
-  }
-
   @Override
   public boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256) throws IOException {
     // Some stores apply the condition only to a single PUT.
-    if (file.getSizeBytes() > MAX_SINGLE_PUT_BYTES && head(key).isPresent()) {
+    if (file.getSizeBytes() > MAX_SINGLE_PUT_BYTES && withLongRetries().head(key).isPresent()) {
       return false;
     }
 
     try {
-      putVerifiedFile(
-          key,
-          file,
-          sha256,
-          Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES, PutOption.UNSIGNED_BODY));
+      putVerifiedFile(key, file, sha256, Set.of(PutOption.IF_ABSENT, PutOption.UNSIGNED_BODY));
       return true;
     } catch (S3Errors.ObjectExistsException e) {
       return false;
@@ -273,9 +265,10 @@ final class S3BlobStore implements BlobStore {
             .overrideConfiguration(location.createOverrides())
             .build();
     try {
-      return location.sendRequest(
+      return location.readPages(
           "list versions of",
-          client -> client.listObjectVersionsPaginator(request).stream().toList());
+          Long.MAX_VALUE,
+          client -> client.listObjectVersionsPaginator(request));
     } catch (IOException e) {
       if (S3Errors.hasStatus(e.getCause(), S3Errors.NOT_IMPLEMENTED)) {
         return List.of();
@@ -351,10 +344,8 @@ final class S3BlobStore implements BlobStore {
                   .delimiter(delimiter)
                   .overrideConfiguration(location.createOverrides())
                   .build();
-          return location.sendRequest(
-              "list",
-              client ->
-                  client.listObjectsV2Paginator(request).stream().limit(maxPageCount).toList());
+          return location.readPages(
+              "list", maxPageCount, client -> client.listObjectsV2Paginator(request));
         });
   }
 
@@ -408,9 +399,14 @@ final class S3BlobStore implements BlobStore {
             .prefix(prefix)
             .overrideConfiguration(location.createOverrides())
             .build();
-    return location.sendRequest(
-        "list uploads of",
-        client -> client.listMultipartUploadsPaginator(request).uploads().stream().toList());
+    return location
+        .readPages(
+            "list uploads of",
+            Long.MAX_VALUE,
+            client -> client.listMultipartUploadsPaginator(request))
+        .stream()
+        .flatMap(page -> page.uploads().stream())
+        .toList();
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.services.s3.S3Client;
 
 /**
  * Maps relative keys to servers and full keys. All servers share one client and connection pool.
@@ -35,12 +34,12 @@ final class S3Bucket implements AutoCloseable {
   }
 
   final BlobStoreSettings settings;
+  final S3Requests requests;
+  final RetryPolicy retryPolicy;
 
   private final String name;
   private final String prefix;
   private final List<String> endpoints;
-  private final S3Client client;
-  private volatile boolean hasLongRetries;
 
   S3Bucket(BlobStoreSettings settings) throws IOException {
     this(settings, 0);
@@ -64,11 +63,18 @@ final class S3Bucket implements AutoCloseable {
     name = settings.bucket();
     prefix = trimmedPrefix.isEmpty() ? "" : trimmedPrefix + "/";
     endpoints = settings.endpoints();
-    client = S3ClientFactory.createClient(settings, receiveBufferBytes);
+    requests = new S3Requests(S3ClientFactory.createClient(settings, receiveBufferBytes));
+    retryPolicy = RetryPolicy.SHORT;
   }
 
-  void enableLongRetries() {
-    hasLongRetries = true;
+  /** Shares the client of {@code other}. */
+  S3Bucket(S3Bucket other, RetryPolicy retryPolicy) {
+    this.retryPolicy = retryPolicy;
+    settings = other.settings;
+    name = other.name;
+    prefix = other.prefix;
+    endpoints = other.endpoints;
+    requests = other.requests;
   }
 
   S3Location locateObject(String key) {
@@ -135,11 +141,11 @@ final class S3Bucket implements AutoCloseable {
   }
 
   private S3Location createLocation(@Nullable String endpoint, String key) {
-    return new S3Location(client, endpoint, name, prefix + key, hasLongRetries);
+    return new S3Location(requests, endpoint, name, prefix + key, retryPolicy);
   }
 
   @Override
   public void close() {
-    client.close();
+    requests.close();
   }
 }

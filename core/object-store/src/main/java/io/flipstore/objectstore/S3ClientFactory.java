@@ -32,14 +32,11 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.internal.conn.SdkTlsSocketFactory;
 import software.amazon.awssdk.http.apache5.internal.impl.ConnectionManagerAwareHttpClient;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Configures the AWS SDK. */
 final class S3ClientFactory {
-  static final int MAX_ATTEMPTS = 5;
-
   /** Replaces the five timer threads that the SDK would start for each client. */
   static final ScheduledExecutorService TIMEOUT_TIMER = DaemonTimers.createTimer("s3-timeout");
 
@@ -72,7 +69,8 @@ final class S3ClientFactory {
             .overrideConfiguration(overrides ->
                 overrides
                     .scheduledExecutorService(TIMEOUT_TIMER)
-                    .retryStrategy(createRetryStrategy(MAX_ATTEMPTS)));
+                    // S3Requests retries instead.
+                    .retryStrategy(AwsRetryStrategy.doNotRetry()));
     if (settings.region() != null) {
       builder.region(Region.of(settings.region()));
     } else if (!settings.endpoints().isEmpty()) {
@@ -112,15 +110,6 @@ final class S3ClientFactory {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Apache5HttpClient has no field httpClient", e);
     }
-  }
-
-  static RetryStrategy createRetryStrategy(int maxAttempts) {
-    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
-        .maxAttempts(maxAttempts)
-        // One failed endpoint must not disable retries for the others.
-        .circuitBreakerEnabled(false)
-        .retryOnException(S3Errors::isConditionalConflict)
-        .build();
   }
 
   /** Returns the SDK's own strategy, on a {@link BufferedSocket}. */

@@ -55,14 +55,15 @@ final class S3Download extends BlobDownload {
             .range(
                 "bytes=" + offset + "-" + (isOpenEnded ? "" : Long.toString(offset + length - 1)))
             .overrideConfiguration(
-                location.hasLongRetriesByDefault()
-                    ? location.createOverrides()
-                    : location.createOverrides().toBuilder()
-                        .apiCallTimeout(progressTimeout)
-                        .build())
+                location.createOverrides().toBuilder()
+                    .apiCallAttemptTimeout(progressTimeout)
+                    .build())
             .build();
     ResponseInputStream<GetObjectResponse> body =
-        location.sendRequest("read", client -> client.getObject(request));
+        location.sendRequest(
+            "read",
+            location.retryPolicy() == RetryPolicy.SHORT ? progressTimeout : Backoff.NO_TIMEOUT,
+            client -> client.getObject(request));
     String contentRange = String.valueOf(body.response().contentRange());
     Matcher matcher = CONTENT_RANGE.matcher(contentRange);
     if (!matcher.matches() || Long.parseLong(matcher.group(1)) != offset) {

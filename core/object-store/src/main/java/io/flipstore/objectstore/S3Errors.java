@@ -2,8 +2,13 @@ package io.flipstore.objectstore;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.AbortedException;
+import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -13,8 +18,15 @@ final class S3Errors {
   static final int RANGE_NOT_SATISFIABLE = 416;
   static final int NOT_IMPLEMENTED = 501;
   private static final int FORBIDDEN = 403;
-  private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
+  private static final int SERVICE_UNAVAILABLE = 503;
+
+  /** S3 replies 409 to a conditional write that races with another request, and expects a retry. */
+  private static final Set<Integer> TRANSIENT_STATUS_CODES = Set.of(409, 500, 502, 504);
+
+  /** The next attempt takes the credentials that have replaced the expired ones. */
+  private static final Set<String> TRANSIENT_ERROR_CODES =
+      Set.of("InternalError", "RequestTimeout", "ExpiredToken", "TokenRefreshRequired");
 
   /** A conditional write found the object. */
   static final class ObjectExistsException extends IOException {
@@ -27,9 +39,33 @@ final class S3Errors {
 
   private S3Errors() {}
 
-  /** S3 replies 409 to a conditional write that races with another request, and expects a retry. */
-  static boolean isConditionalConflict(Throwable error) {
-    return hasStatus(error, CONFLICT);
+  /** Returns whether another attempt may succeed. */
+  static boolean isTransient(RuntimeException error) {
+    if (error instanceof AwsServiceException reply) {
+      return isThrottling(reply)
+          || reply.isClockSkewException()
+          || TRANSIENT_STATUS_CODES.contains(reply.statusCode())
+          || (reply.awsErrorDetails() != null
+              && TRANSIENT_ERROR_CODES.contains(
+                  String.valueOf(reply.awsErrorDetails().errorCode())));
+    }
+    return error instanceof ApiCallAttemptTimeoutException
+        || (!(error instanceof AbortedException)
+            && Stream.<Throwable>iterate(error, Objects::nonNull, Throwable::getCause)
+                .anyMatch(IOException.class::isInstance));
+  }
+
+  /** The reply to a HEAD request has no body, and so lacks the error code SlowDown. */
+  static boolean isThrottling(RuntimeException error) {
+    return error instanceof AwsServiceException reply
+        && (reply.isThrottlingException() || reply.statusCode() == SERVICE_UNAVAILABLE);
+  }
+
+  /** Describes a transient error without the details that differ between requests. */
+  static String describeKind(RuntimeException error) {
+    return error instanceof AwsServiceException reply
+        ? "status " + reply.statusCode()
+        : "a connection error or a timeout";
   }
 
   static boolean hasStatus(@Nullable Throwable error, int statusCode) {

@@ -2,15 +2,16 @@ package io.flipstore.objectstore;
 
 import io.flipstore.format.Sha256;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.RetryableException;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.AbortableInputStream;
@@ -25,24 +26,20 @@ import software.amazon.awssdk.services.s3.model.PutObjectResponse;
  * The target of a request: a full object key or key prefix on one server.
  *
  * @param endpoint null for AWS
- * @param hasLongRetriesByDefault whether {@link #createOverrides()} selects long retries
  */
 record S3Location(
-    S3Client client,
+    S3Requests requests,
     @Nullable String endpoint,
     String bucket,
     String key,
-    boolean hasLongRetriesByDefault) {
+    RetryPolicy retryPolicy) {
   private static final Duration BASE_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024;
-  // A long build should outlast an outage of the store. The later delays average 10 s.
-  private static final int MAX_LONG_RETRY_ATTEMPTS = 60;
   private static final S3EndpointProvider DEFAULT_PROVIDER = S3EndpointProvider.defaultProvider();
 
   /** How an object is written. */
   enum PutOption {
     IF_ABSENT,
-    LONG_RETRIES,
     /** The caller reads the object back unless the store confirms its SHA-256. */
     UNSIGNED_BODY
   }
@@ -55,29 +52,38 @@ record S3Location(
 
   /** Runs {@code request} and converts its failure to an exception that names this location. */
   <T> T sendRequest(String operation, Function<S3Client, T> request) throws IOException {
-    try {
-      return request.apply(client);
-    } catch (SdkException | UncheckedIOException e) {
-      throw S3Errors.convertError(operation, toString(), e);
+    return sendRequest(operation, Backoff.NO_TIMEOUT, request);
+  }
+
+  /** Starts no attempt after {@code timeout}. */
+  <T> T sendRequest(String operation, Duration timeout, Function<S3Client, T> request)
+      throws IOException {
+    return requests.sendRequest(operation, this, new Backoff(retryPolicy, timeout), request);
+  }
+
+  /** Reads the pages of a listing, and retries each by itself. */
+  <T> List<T> readPages(
+      String operation, long maxPageCount, Function<S3Client, Iterable<T>> paginator)
+      throws IOException {
+    // A paginator is lazy, and its iterator advances only after a successful request.
+    Iterator<T> iterator = sendRequest(operation, paginator).iterator();
+    List<T> pages = new ArrayList<>();
+    while (pages.size() < maxPageCount && iterator.hasNext()) {
+      pages.add(sendRequest(operation, client -> iterator.next()));
     }
+    return pages;
   }
 
   AwsRequestOverrideConfiguration createOverrides() {
-    return createOverrides(0, hasLongRetriesByDefault);
+    return createOverrides(0);
   }
 
   /** Selects the server, and bounds each attempt because a socket write has no timeout. */
-  AwsRequestOverrideConfiguration createOverrides(long uploadBytes, boolean hasLongRetries) {
+  AwsRequestOverrideConfiguration createOverrides(long uploadBytes) {
     AwsRequestOverrideConfiguration.Builder overrides =
         AwsRequestOverrideConfiguration.builder()
             .apiCallAttemptTimeout(
                 BASE_ATTEMPT_TIMEOUT.plusSeconds(uploadBytes / MIN_UPLOAD_BYTES_PER_SECOND));
-    if (hasLongRetries) {
-      overrides.addPlugin(service ->
-          service.overrideConfiguration(configuration ->
-              configuration.retryStrategy(
-                  S3ClientFactory.createRetryStrategy(MAX_LONG_RETRY_ATTEMPTS))));
-    }
     if (endpoint != null) {
       S3EndpointProvider provider =
           parameters ->
@@ -90,9 +96,7 @@ record S3Location(
   /** Returns whether the reply confirms that the store verified {@code sha256}. */
   boolean putObject(RequestBody body, Sha256 sha256, Set<PutOption> options) throws IOException {
     AwsRequestOverrideConfiguration.Builder overrides =
-        createOverrides(
-            body.optionalContentLength().orElseThrow(), options.contains(PutOption.LONG_RETRIES))
-            .toBuilder();
+        createOverrides(body.optionalContentLength().orElseThrow()).toBuilder();
     PutObjectRequest.Builder request =
         PutObjectRequest.builder().bucket(bucket).key(key).checksumSHA256(encodeChecksum(sha256));
     if (options.contains(PutOption.IF_ABSENT)) {
@@ -131,7 +135,11 @@ record S3Location(
   }
 
   S3Location withKey(String fullKey) {
-    return new S3Location(client, endpoint, bucket, fullKey, hasLongRetriesByDefault);
+    return new S3Location(requests, endpoint, bucket, fullKey, retryPolicy);
+  }
+
+  S3Location withLongRetries() {
+    return new S3Location(requests, endpoint, bucket, key, RetryPolicy.LONG);
   }
 
   @Override

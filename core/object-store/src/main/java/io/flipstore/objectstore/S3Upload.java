@@ -64,13 +64,13 @@ final class S3Upload extends BlobUpload {
 
   @Override
   public void complete() throws IOException {
-    complete(Set.of(S3Location.PutOption.LONG_RETRIES));
+    complete(Set.of());
   }
 
   void complete(Set<S3Location.PutOption> options) throws IOException {
     checkOpen();
     if (uploadId == null) {
-      location.putObject(createBody(), hashBuffer(), options);
+      location.withLongRetries().putObject(createBody(), hashBuffer(), options);
     } else {
       uploadPart();
       CompleteMultipartUploadRequest request =
@@ -80,11 +80,11 @@ final class S3Upload extends BlobUpload {
               .uploadId(uploadId)
               .multipartUpload(upload -> upload.parts(parts))
               .ifNoneMatch(options.contains(S3Location.PutOption.IF_ABSENT) ? "*" : null)
-              .overrideConfiguration(
-                  location.createOverrides(
-                      (long) parts.size() * partBytes, /* hasLongRetries= */ true))
+              .overrideConfiguration(location.createOverrides((long) parts.size() * partBytes))
               .build();
-      location.sendRequest("complete upload of", client -> client.completeMultipartUpload(request));
+      location
+          .withLongRetries()
+          .sendRequest("complete upload of", client -> client.completeMultipartUpload(request));
     }
     isClosed = true;
   }
@@ -134,6 +134,7 @@ final class S3Upload extends BlobUpload {
               .build();
       uploadId =
           location
+              .withLongRetries()
               .sendRequest("start upload of", client -> client.createMultipartUpload(request))
               .uploadId();
     }
@@ -146,11 +147,11 @@ final class S3Upload extends BlobUpload {
             .uploadId(uploadId)
             .partNumber(partNumber)
             .checksumSHA256(checksum)
-            .overrideConfiguration(
-                location.createOverrides(bufferedBytes, /* hasLongRetries= */ true))
+            .overrideConfiguration(location.createOverrides(bufferedBytes))
             .build();
     String entityTag =
         location
+            .withLongRetries()
             .sendRequest(
                 "write part " + partNumber + " of",
                 client -> client.uploadPart(request, createBody()))

@@ -90,8 +90,11 @@ class BuildRepositoryTest {
     BlobStore failingStore =
         new InMemoryBlobStore() {
           @Override
-          public boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
-            throw new IOException("Status 503");
+          public boolean putIfAbsent(String key, byte[] content) throws IOException {
+            if (key.endsWith("manifest.json")) {
+              throw new IOException("Status 503");
+            }
+            return super.putIfAbsent(key, content);
           }
         };
     String key = BucketLayout.getPartitionKey("table", BUILD_ID, 0);

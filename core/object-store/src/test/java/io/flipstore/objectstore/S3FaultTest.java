@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
 /** Tests the client against scripted replies that the S3 API reference documents. */
 class S3FaultTest {
@@ -79,6 +83,7 @@ class S3FaultTest {
     "503, SlowDown",
     "500, InternalError",
     "400, RequestTimeout",
+    "400, ExpiredToken",
     "409, ConditionalRequestConflict"
   })
   void retriesTransientError(int status, String code) throws IOException {
@@ -104,6 +109,94 @@ class S3FaultTest {
     assertThat(headers.getFirst("x-amz-content-sha256")).isEqualTo("UNSIGNED-PAYLOAD");
     assertThat(headers.getFirst("Content-Length")).isEqualTo("1000");
     assertThat(headers.getFirst("Authorization")).contains("x-amz-checksum-sha256");
+  }
+
+  @Test
+  void throttledHeadOutlastsTheAttemptsOfOtherErrors() throws IOException {
+    IntStream.range(0, RetryPolicy.MIN_ATTEMPT_COUNT).forEach(attempt -> addReply(503, ""));
+    addChecksumReply(new byte[1]);
+
+    assertThat(store.getStoredSha256("key")).contains(Sha256.hashBytes(new byte[1]));
+  }
+
+  @Test
+  void reportsTheErrorOfAWaitingRequest() throws IOException {
+    replies.add(
+        new HttpHandler() {
+          @Override
+          public void handle(HttpExchange exchange) throws IOException {
+            boolean isReported = store.findRetriedError().equals(Optional.of("status 503"));
+            if (!isReported) {
+              replies.add(this);
+              LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+            }
+            exchange.sendResponseHeaders(isReported ? 204 : 503, -1);
+            exchange.close();
+          }
+        });
+
+    store.delete("key");
+
+    assertThat(store.findRetriedError()).isEmpty();
+  }
+
+  @Test
+  void eachAttemptTakesTheCurrentCredentials() throws IOException {
+    List<String> tokens = new CopyOnWriteArrayList<>();
+    for (int status : List.of(503, 204)) {
+      replies.add(exchange -> {
+        tokens.add(exchange.getRequestHeaders().getFirst("x-amz-security-token"));
+        exchange.sendResponseHeaders(status, -1);
+        exchange.close();
+      });
+    }
+    S3Location location = bucket.locateObject("key");
+    AwsCredentialsProvider provider =
+        () -> AwsSessionCredentials.create("access", "secret", "token" + tokens.size());
+    var overrides = location.createOverrides().toBuilder().credentialsProvider(provider).build();
+
+    location.sendRequest(
+        "delete",
+        client ->
+            client.deleteObject(
+                request -> request.bucket("bucket").key("key").overrideConfiguration(overrides)));
+
+    assertThat(tokens).containsExactly("token0", "token1");
+  }
+
+  @Test
+  void listingRetriesOnlyItsFailedPage() throws IOException {
+    addReply(
+        200,
+        "<ListBucketResult><Contents><Key>a</Key><Size>1</Size></Contents><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>");
+    addError(503, "SlowDown");
+    addReply(
+        200,
+        "<ListBucketResult><Contents><Key>b</Key><Size>1</Size></Contents></ListBucketResult>");
+
+    assertThat(store.list("")).extracting(BlobInfo::key).containsExactly("a", "b");
+    assertThat(requests.get(2)).contains("continuation-token=next");
+  }
+
+  @Test
+  void readBackOfExistingFileResumesAndOutlastsAnOutage(@TempDir Path directory)
+      throws IOException {
+    Path file = Files.write(directory.resolve("file"), new byte[10]);
+    addError(412, "PreconditionFailed");
+    replies.add(exchange -> startRange(exchange, 4).close());
+    IntStream.range(0, RetryPolicy.MIN_ATTEMPT_COUNT)
+        .forEach(attempt -> addError(500, "InternalError"));
+    replies.add(exchange -> {
+      exchange.getResponseHeaders().set("Content-Range", "bytes 4-9/10");
+      exchange.sendResponseHeaders(206, 6);
+      exchange.getResponseBody().write(new byte[6]);
+      exchange.close();
+    });
+
+    try (FileHandle handle = FileHandle.open(file)) {
+      assertThat(new BuildRepository(store).createFile("key", handle, Sha256.hashFile(file)))
+          .isTrue();
+    }
   }
 
   @Test
@@ -175,25 +268,25 @@ class S3FaultTest {
 
   @Test
   void manifestUploadOutlastsTheAttemptsOfOtherRequests() throws IOException {
-    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
-        .forEach(attempt -> addError(503, "ServiceUnavailable"));
+    IntStream.range(0, RetryPolicy.MIN_ATTEMPT_COUNT)
+        .forEach(attempt -> addError(502, "BadGateway"));
     addReply(200, "");
 
     new BuildRepository(store).writeManifest(BuildRepositoryTest.MANIFEST);
 
-    assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
+    assertThat(requests).hasSize(RetryPolicy.MIN_ATTEMPT_COUNT + 1);
   }
 
   @Test
   void smallFileUploadOutlastsTheAttemptsOfOtherRequests(@TempDir Path directory)
       throws IOException {
-    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
+    IntStream.range(0, RetryPolicy.MIN_ATTEMPT_COUNT)
         .forEach(attempt -> addError(500, "InternalError"));
     addChecksumReply(new byte[1]);
 
     store.putFile("key", Files.write(directory.resolve("file"), new byte[1]));
 
-    assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
+    assertThat(requests).hasSize(RetryPolicy.MIN_ATTEMPT_COUNT + 1);
   }
 
   @Test
@@ -266,7 +359,7 @@ class S3FaultTest {
 
   @Test
   void failsAfterLastAttempt() {
-    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
+    IntStream.range(0, RetryPolicy.MIN_ATTEMPT_COUNT)
         .forEach(attempt -> addError(500, "InternalError"));
     assertThatThrownBy(() -> store.get("key"))
         .isInstanceOf(IOException.class)

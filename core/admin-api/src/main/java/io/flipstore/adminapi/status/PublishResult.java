@@ -61,9 +61,18 @@ public record PublishResult(
         state == State.WAITING ? SwapPhase.ADMISSION : null);
   }
 
-  /** Returns the answer to a request whose builds are still being checked. */
-  public static PublishResult createUnchecked(String table, BuildId buildId) {
-    String reason = "the build's files are being checked";
+  /**
+   * Returns the answer to a request whose builds are still being checked.
+   *
+   * @param bucketError the error after which requests to the bucket are being retried
+   */
+  public static PublishResult createUnchecked(
+      String table, BuildId buildId, @Nullable String bucketError) {
+    String reason =
+        "the build's files are being checked"
+            + (bucketError == null
+                ? ""
+                : ", and requests to the bucket are being retried after " + bucketError);
     return new PublishResult(
         table, buildId, State.WAITING, null, reason, 0, 0, 0, SwapPhase.CHECKS);
   }

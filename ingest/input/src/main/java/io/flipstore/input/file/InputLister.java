@@ -84,7 +84,7 @@ public final class InputLister implements AutoCloseable {
     ExportMetadata.findNamedMetadata(namedFiles.keySet(), allPaths, createOpener(namedFiles))
         .forEach(path -> allFiles.remove(namedFiles.get(path)));
     // Not before the first listing, which must report a wrong endpoint at once.
-    storesByBucket.values().forEach(BlobStore::enableLongRetries);
+    storesByBucket.replaceAll((bucket, store) -> store.withLongRetries());
     return allFiles;
   }
 
@@ -259,7 +259,7 @@ public final class InputLister implements AutoCloseable {
 
   private static InputFile createRemoteFile(BlobStore store, String bucket, BlobInfo object) {
     return new RemoteFile(
-        store,
+        store.withLongRetries(),
         object.key(),
         ListedFile.fromObject(
             "s3://" + bucket + "/" + object.key(),

@@ -64,8 +64,9 @@ final class InputListStore {
       lines.write(new Header(FORMAT_VERSION, list.createdAt().toEpochMilli()));
       lines.writeAll(list.files());
     }
-    store.putIfAbsentWithLongRetries(
-        BucketLayout.getInputListKey(table, list.buildId()), content.toByteArray());
+    store
+        .withLongRetries()
+        .putIfAbsent(BucketLayout.getInputListKey(table, list.buildId()), content.toByteArray());
   }
 
   /**

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads an s3:// input from a server that replies 503 to consecutive requests. */
+/** Reads an s3:// input from a server that replies 500 to consecutive requests. */
 class InputRetryTest {
   private static final int DEFAULT_ATTEMPT_COUNT = 5;
   private static final byte[] CONTENT = "key,value\na,1\n".getBytes(UTF_8);
@@ -70,7 +70,7 @@ class InputRetryTest {
   void firstListingFailsAfterDefaultAttemptCount() {
     remainingErrorCount.set(DEFAULT_ATTEMPT_COUNT);
 
-    assertThatThrownBy(this::openSource).hasMessageContaining("503");
+    assertThatThrownBy(this::openSource).hasMessageContaining("500");
   }
 
   private FileSource openSource() throws IOException {
@@ -84,7 +84,7 @@ class InputRetryTest {
   private void sendObject(HttpExchange exchange) throws IOException {
     String method = exchange.getRequestMethod();
     if (method.equals(failingMethod) && remainingErrorCount.getAndDecrement() > 0) {
-      exchange.sendResponseHeaders(503, -1);
+      exchange.sendResponseHeaders(500, -1);
       exchange.close();
     } else if (method.equals("HEAD")) {
       exchange.getResponseHeaders().add("Content-Length", Integer.toString(CONTENT.length));

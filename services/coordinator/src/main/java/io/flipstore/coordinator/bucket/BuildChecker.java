@@ -55,8 +55,9 @@ final class BuildChecker {
                 .formatted(key, object.sizeBytes(), partitionBytes.get(partition)));
       }
     }
+    // Every endpoint has answered the listing, so a later error is worth waiting for.
     Optional<String> corruption =
-        new ChecksumChecker(store, manifest, objectsByKey).findCorruption();
+        new ChecksumChecker(store.withLongRetries(), manifest, objectsByKey).findCorruption();
     if (corruption.isPresent()) {
       throw createRejection(corruption.get());
     }

@@ -108,7 +108,7 @@ public final class PublishService {
   public List<PublishResult> getUncheckedPublishes() {
     return checks.getRunningKeys().stream()
         .filter(CheckKey::startsSwap)
-        .map(PublishService::createWaitingResult)
+        .map(this::createWaitingResult)
         .toList();
   }
 
@@ -288,9 +288,11 @@ public final class PublishService {
     return result;
   }
 
-  private static PublishResult createWaitingResult(CheckKey key) {
+  private PublishResult createWaitingResult(CheckKey key) {
     return PublishResult.createUnchecked(
-        key.builds().firstKey(), key.builds().firstEntry().getValue());
+        key.builds().firstKey(),
+        key.builds().firstEntry().getValue(),
+        store.findRetriedError().orElse(null));
   }
 
   private static PublishResult createResult(

@@ -50,6 +50,7 @@ class BucketCleanerTest {
     Duration elapsedTime = Duration.ZERO;
     Runnable afterDelete = () -> {};
     final List<BlobVersion> noncurrentVersions = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> checksumReply = CompletableFuture.completedFuture(null);
     boolean hasVersioning;
     volatile boolean failsMarkerReads;
     volatile boolean hasFailedMarkerRead;
@@ -61,6 +62,17 @@ class BucketCleanerTest {
         throw new IOException("Status 403");
       }
       return super.list(keyPrefix);
+    }
+
+    @Override
+    public Optional<Sha256> getStoredSha256(String key) throws IOException {
+      checksumReply.join();
+      return super.getStoredSha256(key);
+    }
+
+    @Override
+    public Optional<String> findRetriedError() {
+      return Optional.of("status 503").filter(_ -> !checksumReply.isDone());
     }
 
     @Override
@@ -129,6 +141,20 @@ class BucketCleanerTest {
     assertThat(purge.unfinishedBuildIds()).containsExactly(unfinished);
     assertThat(listBuilds()).containsExactly(unfinished);
     assertThat(cleanAfter(Duration.ofHours(2))).isEmpty();
+  }
+
+  @Test
+  void waitingPublishNamesTheErrorOfTheBucket() throws IOException {
+    PublishService service = new PublishService(running.loop, store, deleter);
+    PublishRequest request = PublishRequest.create(TABLE, writeBuild(1));
+    store.checksumReply = new CompletableFuture<>();
+
+    assertThat(service.publishBuilds(request.toDatasetRequest()).state())
+        .isEqualTo(PublishResult.State.WAITING);
+
+    assertThat(service.getUncheckedPublishes().getFirst().reason())
+        .contains("retried after status 503");
+    store.checksumReply.complete(null);
   }
 
   @Test

@@ -68,7 +68,7 @@ final class SharedRecords implements AutoCloseable {
     }
     writeAtomically(getFile(name), content.toByteArray());
     if (store != null) {
-      store.putWithLongRetries(prefix + name, content.toByteArray());
+      store.withLongRetries().put(prefix + name, content.toByteArray());
     }
   }
 

@@ -154,6 +154,13 @@ public interface BlobStore extends AutoCloseable {
   /** Deletes the object if it exists. */
   void delete(String key) throws IOException;
 
+  /** Deletes the objects that exist, in batches and in any order. */
+  default void deleteAll(List<String> keys) throws IOException {
+    for (String key : keys) {
+      delete(key);
+    }
+  }
+
   /**
    * Returns the noncurrent versions and delete markers under {@code keyPrefix}, which a bucket with
    * versioning keeps of replaced and deleted objects, even after it is suspended. A store that does
@@ -161,8 +168,8 @@ public interface BlobStore extends AutoCloseable {
    */
   List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException;
 
-  /** Deletes one version permanently. */
-  void deleteVersion(BlobVersion version) throws IOException;
+  /** Deletes the versions permanently, in batches and in any order. */
+  void deleteVersions(List<BlobVersion> versions) throws IOException;
 
   /** Discards the parts of all incomplete uploads under {@code keyPrefix}. */
   void abortUploads(String keyPrefix) throws IOException;

@@ -409,22 +409,22 @@ public final class BuildRepository {
     String prefix = BucketLayout.getBuildPrefix(table, buildId);
     store.delete(BucketLayout.getManifestKey(table, buildId));
     store.abortUploads(prefix);
-    for (BlobInfo object : store.list(prefix)) {
-      String key = object.key();
+    List<String> keys = store.list(prefix).stream().map(BlobInfo::key).toList();
+    for (String key : keys) {
       if (key.endsWith(BucketLayout.UPLOAD_SUFFIX)) {
         store.abortUploads(key.substring(0, key.length() - BucketLayout.UPLOAD_SUFFIX.length()));
       }
-      store.delete(key);
     }
+    store.deleteAll(keys);
   }
 
   /** Deletes the patches of a build, which stays complete without them. */
   public void deletePatches(String table, BuildId buildId) throws IOException {
-    for (BlobInfo object : store.list(BucketLayout.getBuildPrefix(table, buildId))) {
-      if (object.key().endsWith(BucketLayout.PATCH_SUFFIX)) {
-        store.delete(object.key());
-      }
-    }
+    store.deleteAll(
+        store.list(BucketLayout.getBuildPrefix(table, buildId)).stream()
+            .map(BlobInfo::key)
+            .filter(key -> key.endsWith(BucketLayout.PATCH_SUFFIX))
+            .toList());
   }
 
   private static StoredBuild summarizeBuild(String table, BuildId buildId, List<BlobInfo> objects) {

@@ -10,10 +10,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.AbortableInputStream;
@@ -26,6 +29,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 
 /** Implements {@link BlobStore} with the S3 API. */
 final class S3BlobStore implements BlobStore {
@@ -351,25 +355,49 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void delete(String key) throws IOException {
-    deleteObject(key, null);
-  }
-
-  @Override
-  public void deleteVersion(BlobVersion version) throws IOException {
-    deleteObject(version.key(), version.versionId());
-  }
-
-  private void deleteObject(String key, @Nullable String versionId) throws IOException {
     S3Location location = bucket.locateObject(key);
     location.sendRequest(
         "delete",
         client ->
             client.deleteObject(request ->
                 request
-                    .versionId(versionId)
                     .bucket(location.bucket())
                     .key(location.key())
                     .overrideConfiguration(location.createOverrides())));
+  }
+
+  @Override
+  public void deleteAll(List<String> keys) throws IOException {
+    deleteObjects(keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()));
+  }
+
+  @Override
+  public void deleteVersions(List<BlobVersion> versions) throws IOException {
+    deleteObjects(
+        versions.stream()
+            .map(version ->
+                ObjectIdentifier.builder()
+                    .key(version.key())
+                    .versionId(version.versionId())
+                    .build()));
+  }
+
+  /** {@code objects} have relative keys. */
+  private void deleteObjects(Stream<ObjectIdentifier> objects) throws IOException {
+    Map<S3Location, List<ObjectIdentifier>> objectsByServer = new HashMap<>();
+    objects.forEach(object -> {
+      S3Location location = bucket.locateObject(object.key());
+      objectsByServer
+          .computeIfAbsent(location.withKey(""), unused -> new ArrayList<>())
+          .add(object.toBuilder().key(location.key()).build());
+    });
+    bucket.queryServers(
+        "",
+        server -> {
+          S3BatchDeletion.deleteObjects(
+              server, objectsByServer.getOrDefault(server.withKey(""), List.of()));
+          return List.of();
+        });
   }
 
   @Override

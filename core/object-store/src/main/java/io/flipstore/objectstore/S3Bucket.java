@@ -25,7 +25,7 @@ final class S3Bucket implements AutoCloseable {
   private static final KeyHasher ENDPOINT_HASHER = new KeyHasher(0);
 
   private static final ExecutorService QUERY_POOL =
-      Executors.newCachedThreadPool(DaemonTimers.createThreadFactory("s3-list"));
+      Executors.newCachedThreadPool(DaemonTimers.createThreadFactory("s3-query"));
 
   /** A request to one server. */
   @FunctionalInterface
@@ -130,7 +130,8 @@ final class S3Bucket implements AutoCloseable {
       return results;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Cannot list " + keyPrefix + ": interrupted");
+      throw new InterruptedIOException(
+          "Interrupted during requests for s3://" + name + "/" + prefix + keyPrefix);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
     }

@@ -6,10 +6,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Classifies the SDK's unchecked exceptions and converts them to checked ones. */
@@ -17,6 +19,7 @@ final class S3Errors {
 
   static final int RANGE_NOT_SATISFIABLE = 416;
   static final int NOT_IMPLEMENTED = 501;
+  private static final int OK = 200;
   private static final int FORBIDDEN = 403;
   private static final int PRECONDITION_FAILED = 412;
   private static final int SERVICE_UNAVAILABLE = 503;
@@ -70,6 +73,19 @@ final class S3Errors {
 
   static boolean hasStatus(@Nullable Throwable error, int statusCode) {
     return error instanceof S3Exception reply && reply.statusCode() == statusCode;
+  }
+
+  /** Returns the exception that a request for that object alone would have thrown. */
+  static AwsServiceException convertObjectError(S3Error error) {
+    return S3Exception.builder()
+        .statusCode("AccessDenied".equals(error.code()) ? FORBIDDEN : OK)
+        .awsErrorDetails(
+            AwsErrorDetails.builder()
+                .serviceName("S3")
+                .errorCode(error.code())
+                .errorMessage(error.key() + ": " + error.code() + ": " + error.message())
+                .build())
+        .build();
   }
 
   static IOException convertError(String operation, String location, RuntimeException error) {

@@ -161,8 +161,10 @@ public class InMemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public void deleteVersion(BlobVersion version) throws IOException {
-    throw new IOException("The bucket has no versioning");
+  public void deleteVersions(List<BlobVersion> versions) throws IOException {
+    if (!versions.isEmpty()) {
+      throw new IOException("The bucket has no versioning");
+    }
   }
 
   @Override

@@ -50,6 +50,7 @@ class S3FaultTest {
 
   private final Queue<HttpHandler> replies = new ConcurrentLinkedQueue<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final List<String> requestBodies = new CopyOnWriteArrayList<>();
   private final Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
   private HttpServer server;
   private S3Bucket bucket;
@@ -61,7 +62,7 @@ class S3FaultTest {
     server.createContext(
         "/",
         exchange -> {
-          exchange.getRequestBody().readAllBytes();
+          requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
           requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
           connections.add(exchange.getRemoteAddress());
           replies.remove().handle(exchange);
@@ -317,14 +318,41 @@ class S3FaultTest {
           <Version><Key>b</Key><VersionId>3</VersionId><IsLatest>false</IsLatest></Version>
         </ListVersionsResult>
         """);
-    addReply(204, "");
+    addReply(200, "<DeleteResult/>");
 
     List<BlobVersion> versions = store.listNoncurrentVersions("");
-    store.deleteVersion(versions.get(0));
+    store.deleteVersions(versions.subList(0, 1));
 
     assertThat(versions)
         .containsExactly(new BlobVersion("b", "3", false), new BlobVersion("b", "4", true));
-    assertThat(requests).endsWith("DELETE /bucket/b?versionId=3");
+    assertThat(requests).endsWith("POST /bucket?delete");
+    assertThat(requestBodies.get(1))
+        .contains("<Object><Key>b</Key><VersionId>3</VersionId></Object>");
+  }
+
+  @Test
+  void deletesInBatchesAndRetriesOnlyTheFailedKeys() throws IOException {
+    addReply(200, "<DeleteResult><Error><Key>7</Key><Code>SlowDown</Code></Error></DeleteResult>");
+    addReply(200, "<DeleteResult/>");
+    addReply(200, "<DeleteResult/>");
+
+    store.deleteAll(IntStream.range(0, 1_002).mapToObj(Integer::toString).toList());
+
+    assertThat(requestBodies)
+        .map(body -> body.split("<Key>", -1).length - 1)
+        .containsExactly(1_000, 1, 2);
+    assertThat(requestBodies.get(1)).contains("<Key>7</Key>");
+  }
+
+  @Test
+  void reportsKeyThatABatchMayNotDelete() {
+    addReply(
+        200,
+        "<DeleteResult><Error><Key>locked</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+
+    assertThatThrownBy(() -> store.deleteAll(List.of("a", "locked")))
+        .isInstanceOf(BlobAccessDeniedException.class)
+        .hasMessageContaining("locked: AccessDenied");
   }
 
   @Test

@@ -192,6 +192,18 @@ class BlobStoreContractTest {
   }
 
   @Test
+  void deletesBatchFromEveryEndpoint() throws IOException {
+    List<String> keys = IntStream.range(0, 20).mapToObj("batch/%02d & <a>"::formatted).toList();
+    for (String key : keys.subList(0, 19)) {
+      store.put(key, new byte[1]);
+    }
+
+    store.deleteAll(keys.subList(1, 20));
+
+    assertThat(store.list("batch/")).extracting(BlobInfo::key).containsExactly(keys.getFirst());
+  }
+
+  @Test
   void listsPastFirstPageOfEveryEndpoint() throws Exception {
     List<String> keys = IntStream.range(0, 2_300).mapToObj("paging/%04d/part"::formatted).toList();
     runConcurrently(

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -36,7 +38,11 @@ public final class BucketCleaner {
   /** How long a build may wait for its publish, however many newer builds its table has. */
   private static final Duration MIN_AGE_FOR_COUNT_LIMIT = Duration.ofDays(1);
 
+  /** Bounds the listings in the heap. */
+  private static final int MAX_CONCURRENT_SCANS = 8;
+
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
+  private final Set<String> busyTables = ConcurrentHashMap.newKeySet();
   private final LeaderLoop loop;
   private final BuildDeleter deleter;
   private final BuildRepository repository;
@@ -54,20 +60,41 @@ public final class BucketCleaner {
   public void runUntilTermEnds(Duration scanInterval, Duration unpublishedRetention) {
     Duration shortDelay = Collections.min(List.of(scanInterval, SCAN_DELAY));
     long nextScanNanos = System.nanoTime() + shortDelay.toNanos();
+    // A state that is older than the bucket's records does not know which builds are in use.
+    while (!loop.isEnded() && !tryStep(this::checkState)) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    Thread.ofVirtual().name("build-expiry").start(this::startDeletionsUntilTermEnds);
     boolean isMarkerWritten = false;
-    boolean isStateChecked = false;
     while (!loop.isEnded()) {
-      // A state that is older than the bucket's records does not know which builds are in use.
-      isStateChecked = isStateChecked || tryStep(this::checkState);
-      if (isStateChecked) {
-        isMarkerWritten = isMarkerWritten || tryStep(this::writeMarker);
-        if (System.nanoTime() - nextScanNanos >= 0) {
-          boolean isScanned = tryStep(() -> deleteUnpublishedBuilds(unpublishedRetention));
-          nextScanNanos = System.nanoTime() + (isScanned ? scanInterval : shortDelay).toNanos();
-        }
-        tryStep(() -> deleter.deleteExpiredBuilds(_ -> true));
+      isMarkerWritten = isMarkerWritten || tryStep(this::writeMarker);
+      if (System.nanoTime() - nextScanNanos >= 0) {
+        boolean isScanned = tryStep(() -> deleteUnpublishedBuilds(unpublishedRetention));
+        nextScanNanos = System.nanoTime() + (isScanned ? scanInterval : shortDelay).toNanos();
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private void startDeletionsUntilTermEnds() {
+    while (!loop.isEnded()) {
+      tryStep(() -> deleter.createDeletionSteps().forEach(this::startDeletion));
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Does nothing while the previous step of {@code table} is running. */
+  private void startDeletion(String table, BucketStep step) {
+    if (busyTables.add(table)) {
+      Thread.ofVirtual()
+          .name("build-deletion")
+          .start(() -> {
+            try {
+              tryStep(step);
+            } finally {
+              busyTables.remove(table);
+            }
+          });
     }
   }
 
@@ -100,6 +127,7 @@ public final class BucketCleaner {
   void deleteUnpublishedBuilds(Duration retention) throws IOException {
     Instant now = writeMarker();
     BucketStep.runAllSteps(
+        MAX_CONCURRENT_SCANS,
         repository.listTables().stream()
             .<BucketStep>map(table -> () -> deleteUnpublishedBuilds(table, retention, now))
             .toList());

@@ -67,7 +67,7 @@ public final class BucketPurger {
 
   private PurgeResult deleteOldBuilds(String table) throws IOException {
     witness.checkForLoss(loop.getCommittedState());
-    deleter.deleteExpiredBuilds(table::equals);
+    deleter.deleteExpiredBuilds(table);
     Instant now = witness.writeMarker(loop.getCommittedZxid());
     List<StoredBuild> builds = repository.listBuilds(table);
     Set<BuildId> buildsToKeep =

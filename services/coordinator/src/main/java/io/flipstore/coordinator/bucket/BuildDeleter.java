@@ -20,14 +20,14 @@ import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,8 +47,10 @@ public final class BuildDeleter {
 
   private final DeletionClaims claims = new DeletionClaims();
 
-  /** Guarded by {@code this}. */
-  private final Map<BuildDeletion, Integer> retirementFailureCounts = new HashMap<>();
+  /** The deletions of one table run in turn, and no table waits for another. */
+  private final Map<String, Object> locksByTable = new ConcurrentHashMap<>();
+
+  private final Map<BuildDeletion, Integer> retirementFailureCounts = new ConcurrentHashMap<>();
 
   private final LeaderLoop loop;
   private final BlobStore store;
@@ -64,8 +66,11 @@ public final class BuildDeleter {
     return claims;
   }
 
-  /** Also finishes the deletions that were interrupted, in this term or an earlier one. */
-  void deleteExpiredBuilds(Predicate<String> isTableSelected) throws IOException {
+  /**
+   * Returns the deletions of each table's expired builds, and of those that were interrupted in
+   * this term or an earlier one.
+   */
+  Map<String, BucketStep> createDeletionSteps() {
     Map<BuildDeletion, BucketStep> steps = new LinkedHashMap<>();
     loop.callReconciler(Reconciler::getExpiredBuilds)
         .forEach((table, buildIds) ->
@@ -75,15 +80,32 @@ public final class BuildDeleter {
     for (BuildDeletion deletion : getStartedDeletions()) {
       steps.putIfAbsent(deletion, () -> resumeDeletion(deletion));
     }
-    steps.keySet().removeIf(deletion -> !isTableSelected.test(deletion.table()));
-    BucketStep.runAllSteps(List.copyOf(steps.values()));
+    return steps.entrySet().stream()
+        .collect(
+            Collectors.groupingBy(
+                step -> step.getKey().table(),
+                Collectors.mapping(
+                    Map.Entry::getValue,
+                    Collectors.collectingAndThen(
+                        Collectors.toList(),
+                        tableSteps -> () -> BucketStep.runAllSteps(tableSteps)))));
+  }
+
+  void deleteExpiredBuilds(String table) throws IOException {
+    createDeletionSteps().getOrDefault(table, () -> {}).run();
   }
 
   /** Does nothing if another thread has finished the deletion, since the id may be in use again. */
-  private synchronized void resumeDeletion(BuildDeletion deletion) throws IOException {
-    if (getStartedDeletions().contains(deletion)) {
-      deleteBuild(deletion.table(), deletion.buildId());
+  private void resumeDeletion(BuildDeletion deletion) throws IOException {
+    synchronized (getLock(deletion.table())) {
+      if (getStartedDeletions().contains(deletion)) {
+        deleteBuild(deletion.table(), deletion.buildId());
+      }
     }
+  }
+
+  private Object getLock(String table) {
+    return locksByTable.computeIfAbsent(table, _ -> new Object());
   }
 
   private List<BuildDeletion> getStartedDeletions() {
@@ -100,15 +122,16 @@ public final class BuildDeleter {
     deleteBuild(table, buildId);
   }
 
-  /** Is synchronized so that no other thread turns objects into noncurrent versions meanwhile. */
-  synchronized void deleteNoncurrentVersions(String table) throws IOException {
+  void deleteNoncurrentVersions(String table) throws IOException {
     try {
-      List<BlobVersion> versions =
-          store.listNoncurrentVersions(BucketLayout.getBuildsPrefix(table));
-      // Deleting a delete marker before the versions below it would restore the object.
-      for (BlobVersion version :
-          versions.stream().sorted(Comparator.comparing(BlobVersion::isDeleteMarker)).toList()) {
-        store.deleteVersion(version);
+      // No other thread may turn objects into noncurrent versions meanwhile.
+      synchronized (getLock(table)) {
+        List<BlobVersion> versions =
+            store.listNoncurrentVersions(BucketLayout.getBuildsPrefix(table));
+        // Deleting a delete marker before the versions below it would restore the object.
+        store.deleteVersions(
+            versions.stream().filter(version -> !version.isDeleteMarker()).toList());
+        store.deleteVersions(versions.stream().filter(BlobVersion::isDeleteMarker).toList());
       }
     } catch (BlobAccessDeniedException e) {
       // Only the listing can tell a bucket with suspended versioning from one that never had any.
@@ -158,16 +181,18 @@ public final class BuildDeleter {
   }
 
   /** Returns false if the cluster still needs the build. */
-  private synchronized boolean deleteBuild(String table, BuildId buildId) throws IOException {
-    try {
-      if (!claimBuild(table, buildId)) {
-        return false;
+  private boolean deleteBuild(String table, BuildId buildId) throws IOException {
+    synchronized (getLock(table)) {
+      try {
+        if (!claimBuild(table, buildId)) {
+          return false;
+        }
+        retireBuildId(new BuildDeletion(table, buildId));
+        // The second claim proves that the retirement precedes every later term.
+        return claimBuild(table, buildId) && deleteClaimedBuild(table, buildId);
+      } finally {
+        claims.releaseClaim(buildId);
       }
-      retireBuildId(new BuildDeletion(table, buildId));
-      // The second claim proves that the retirement precedes every later term.
-      return claimBuild(table, buildId) && deleteClaimedBuild(table, buildId);
-    } finally {
-      claims.releaseClaim(buildId);
     }
   }
 

@@ -86,13 +86,15 @@ class BucketCleanerTest {
     }
 
     @Override
-    public void deleteVersion(BlobVersion version) {
-      assertThat(
-              version.isDeleteMarker()
-                  && noncurrentVersions.contains(new BlobVersion(version.key(), "1", false)))
-          .as("restores the object")
-          .isFalse();
-      noncurrentVersions.remove(version);
+    public void deleteVersions(List<BlobVersion> versions) {
+      for (BlobVersion version : versions) {
+        assertThat(
+                version.isDeleteMarker()
+                    && noncurrentVersions.contains(new BlobVersion(version.key(), "1", false)))
+            .as("restores the object")
+            .isFalse();
+      }
+      noncurrentVersions.removeAll(versions);
     }
 
     @Override
@@ -190,6 +192,33 @@ class BucketCleanerTest {
   }
 
   @Test
+  void purgeDoesNotWaitForTheDeletionOfAnotherTable() throws IOException {
+    writeBuild(1);
+    String otherKey = BucketLayout.getPartitionKey("other", new BuildId(2), 0);
+    store.put(otherKey, new byte[1]);
+    CompletableFuture<Void> deletionStart = new CompletableFuture<>();
+    CompletableFuture<Void> deletionEnd = new CompletableFuture<>();
+    store.afterDelete =
+        () -> {
+          if (deletionStart.complete(null)) {
+            deletionEnd.join();
+          }
+        };
+    store.elapsedTime = Duration.ofHours(2);
+    purger.purgeBucket(TABLE);
+    deletionStart.join();
+
+    try {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> purger.purgeBucket("other").isBucketPurged());
+      assertThat(store.head(otherKey)).isEmpty();
+    } finally {
+      deletionEnd.complete(null);
+    }
+  }
+
+  @Test
   void purgeDeletesNoncurrentVersionsOrFails() throws IOException {
     store.permitsVersionRequests = false;
     store.hasVersioning = true;
@@ -242,7 +271,7 @@ class BucketCleanerTest {
     try (RunningLoop term = new RunningLoop(createStateWithExpiredVersion(writeBuild(1)))) {
       BuildDeleter termDeleter = new BuildDeleter(term.loop, store);
       term.loop.runCommand(reconciler -> reconciler.purgeTable(TABLE, /* isForced= */ true));
-      termDeleter.deleteExpiredBuilds(_ -> true);
+      termDeleter.deleteExpiredBuilds(TABLE);
       writeBuild(1);
 
       new BucketCleaner(term.loop, store, witness, termDeleter).deleteUnpublishedBuilds(RETENTION);

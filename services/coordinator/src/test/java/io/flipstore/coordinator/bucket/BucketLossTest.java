@@ -70,7 +70,7 @@ class BucketLossTest {
 
   @Test
   void expiredBuildsAreNotMarkedAsDeleted() {
-    assertThatThrownBy(() -> deleter.deleteExpiredBuilds(_ -> true)).hasMessageContaining(ADVICE);
+    assertThatThrownBy(() -> deleter.deleteExpiredBuilds(TABLE)).hasMessageContaining(ADVICE);
 
     assertThat(loop.callReconciler(Reconciler::getExpiredBuilds).get(TABLE)).hasSize(2);
   }

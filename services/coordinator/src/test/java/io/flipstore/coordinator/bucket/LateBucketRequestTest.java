@@ -134,7 +134,7 @@ class LateBucketRequestTest {
       interruptDeletion(firstTerm.loop, store);
 
       try (RunningLoop secondTerm = startNextTerm(firstTerm)) {
-        new BuildDeleter(secondTerm.loop, store).deleteExpiredBuilds(_ -> true);
+        new BuildDeleter(secondTerm.loop, store).deleteExpiredBuilds(TABLE);
 
         assertThat(new BuildRepository(store).listBuilds(TABLE)).isEmpty();
         assertThat(secondTerm.loop.getCommittedState().control().buildDeletions()).isEmpty();
@@ -235,7 +235,7 @@ class LateBucketRequestTest {
       for (int attempt = 1; attempt < BuildDeleter.MAX_RETIREMENT_ATTEMPTS; attempt++) {
         assertThatThrownBy(() -> deleteBuilds(deleter, store)).hasMessageContaining("quota");
       }
-      deleter.deleteExpiredBuilds(_ -> true);
+      deleter.deleteExpiredBuilds(TABLE);
     }
     assertThat(new BuildRepository(store).listBuilds(TABLE)).isEmpty();
   }

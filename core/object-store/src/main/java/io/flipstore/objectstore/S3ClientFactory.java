@@ -61,6 +61,7 @@ final class S3ClientFactory {
                 setReceiveBuffer(httpClient.buildWithDefaults(defaults), receiveBufferBytes))
             // An input can be in a bucket of another region.
             .crossRegionAccessEnabled(true)
+            .putAuthScheme(UnsignedBodyScheme.INSTANCE)
             .forcePathStyle(!settings.endpoints().isEmpty())
             // Uploads state their checksum in a header, because many S3 servers reject checksum
             // trailers.

@@ -105,7 +105,7 @@ record S3Location(
       overrides.putHeader("Connection", "close");
     }
     if (options.contains(PutOption.UNSIGNED_BODY)) {
-      overrides.addPlugin(service -> service.putAuthScheme(UnsignedBodyScheme.INSTANCE));
+      overrides.putHeader(UnsignedBodyScheme.HEADER_NAME, UnsignedBodyScheme.HEADER_VALUE);
     }
     PutObjectResponse response =
         sendRequest(

@@ -14,9 +14,14 @@ import software.amazon.awssdk.identity.spi.IdentityProviders;
 /**
  * Signature Version 4 for a request whose signed headers already hold the body's SHA-256. Without
  * TLS the SDK would also sign each chunk of the body, so both sides would hash it once more.
+ *
+ * <p>A request selects it with a header, and all others are signed as usual. The plugin of one
+ * request cannot install it, because that changes the schemes of the whole client.
  */
 final class UnsignedBodyScheme implements AwsV4AuthScheme, AwsV4HttpSigner {
   static final UnsignedBodyScheme INSTANCE = new UnsignedBodyScheme();
+  static final String HEADER_NAME = "x-amz-content-sha256";
+  static final String HEADER_VALUE = "UNSIGNED-PAYLOAD";
 
   private final AwsV4AuthScheme standardScheme = AwsV4AuthScheme.create();
 
@@ -39,6 +44,9 @@ final class UnsignedBodyScheme implements AwsV4AuthScheme, AwsV4HttpSigner {
 
   @Override
   public SignedRequest sign(SignRequest<? extends AwsCredentialsIdentity> request) {
+    if (!request.request().matchingHeaders(HEADER_NAME).contains(HEADER_VALUE)) {
+      return standardScheme.signer().sign(request);
+    }
     SignedRequest headers =
         standardScheme
             .signer()

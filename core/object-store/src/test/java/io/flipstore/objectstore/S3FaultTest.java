@@ -113,6 +113,23 @@ class S3FaultTest {
   }
 
   @Test
+  void requestAfterFileUploadHasSignedBody(@TempDir Path directory) throws IOException {
+    addChecksumReply(new byte[1]);
+    store.putFile("key", Files.write(directory.resolve("file"), new byte[1]));
+    Headers headers = new Headers();
+    replies.add(exchange -> {
+      headers.putAll(exchange.getRequestHeaders());
+      exchange.sendResponseHeaders(200, -1);
+      exchange.close();
+    });
+
+    store.deleteAll(List.of("key"));
+
+    assertThat(headers.getFirst("x-amz-content-sha256"))
+        .isEqualTo(Sha256.hashBytes(requestBodies.get(1).getBytes(UTF_8)).toString());
+  }
+
+  @Test
   void throttledHeadOutlastsTheAttemptsOfOtherErrors() throws IOException {
     IntStream.range(0, RetryPolicy.MIN_ATTEMPT_COUNT).forEach(attempt -> addReply(503, ""));
     addChecksumReply(new byte[1]);

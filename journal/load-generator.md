@@ -57,3 +57,16 @@ swap runs. Five of those reached the 100 s limit of the experiment on an overloa
 
 A later search did not find the cause either. It read the benchmark, the load generator, the echo baseline and the local cluster's shutdown, and saw no further wait
 that could not end. Ten small runs on three cores, with a thread dump ready at 100 s, ended in 32 to 39 s. That is too few to show a fault of one run in 75.
+
+## Whether the generator limits a JVM with many clients
+With 2,001 clients the generator's cores were saturated in every swap of `faults-sparse`, so the generator itself was suspected. One load JVM with 667 clients,
+TLS and 10,000 lookups/s was profiled through a swap with JFR's CPU-time sampler, once, on four cores (1,657 samples of Java threads).
+
+| Work | Share |
+|---|---|
+| The clients' I/O threads, two thirds of it sending and polling | 79% |
+| `getAsync` on the sending thread, mostly waking an I/O thread | 12% |
+| The generator: drawing keys, checking answers and reporting | 4% |
+
+In the swap, the compilers of all JVMs took more of the machine (41% until 90% of the files had arrived) than the clients (15%) and the generator's threads (3%).
+So a cheaper generator could gain 4% at most, and it was left alone. A JVM with one client shows what the sharing costs, so the runner now reports such JVMs separately.

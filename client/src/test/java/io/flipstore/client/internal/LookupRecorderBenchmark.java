@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Times the recording of a call. Run it with {@code testing/benchmarks/measure-reports record}. */
+/**
+ * Times the recording of a call. Run it with {@code testing/benchmarks/measure-client recording}.
+ */
 final class LookupRecorderBenchmark {
   private static final int REQUEST_COUNT = 1024;
   private static final int CALL_COUNT = 50_000_000;

@@ -4,6 +4,7 @@ import io.flipstore.benchmarks.runner.Topology.Node;
 import io.flipstore.benchmarks.runner.Topology.Role;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Injects the faults of a schedule into this host's own nodes. */
 final class Faults {
@@ -54,15 +55,17 @@ final class Faults {
       case STALLS -> {
         for (long stallMillis = startMillis; stallMillis < endMillis; stallMillis += 50) {
           Tasks.sleepUntil(stallMillis);
-          pauseServers(servers, stallMillis + 12);
+          pauseNodes(servers, stallMillis + 12);
         }
       }
-      case PAUSE -> pauseServers(servers, resumeMillis);
+      case PAUSE -> pauseNodes(servers, resumeMillis);
       case KILL -> killNodes(servers, restartMillis);
-      case KILL_LEADER ->
+      case KILL_LEADER -> killNodes(findLeaders(), restartMillis);
+      case PAUSE_LEADER -> pauseNodes(findLeaders(), resumeMillis);
+      case KILL_ALL ->
           killNodes(
-              host.getNodes(Role.COORDINATOR).stream()
-                  .filter(new ClusterApi(host.topology())::isLeader)
+              Stream.of(Role.COORDINATOR, Role.SERVER)
+                  .flatMap(role -> host.getNodes(role).stream())
                   .toList(),
               restartMillis);
       case ROLLING_RESTART -> restartZone(startMillis, durationMillis);
@@ -75,14 +78,21 @@ final class Faults {
     }
   }
 
+  /** Returns the leading coordinator if it is on this host. */
+  private List<Node> findLeaders() {
+    return host.getNodes(Role.COORDINATOR).stream()
+        .filter(new ClusterApi(host.topology())::isLeader)
+        .toList();
+  }
+
   private void clearNetworkFaults(long epochMillis) throws IOException, InterruptedException {
     Tasks.sleepUntil(epochMillis);
     network.clearFaults();
   }
 
-  private void pauseServers(List<Node> servers, long resumeMillis)
+  private void pauseNodes(List<Node> nodes, long resumeMillis)
       throws IOException, InterruptedException {
-    List<Long> pids = processes.findPids(servers);
+    List<Long> pids = processes.findPids(nodes);
     if (!pids.isEmpty()) {
       Commands.runCommand("kill", "-STOP", pids);
       Tasks.sleepUntil(resumeMillis);

@@ -222,6 +222,8 @@ final class NodeProcesses {
   /** The JVM options are those of the release's launcher, without its choice of collector. */
   private ProcessBuilder createMultiServerCommand(List<Node> servers) {
     Path libraries = host.getServerRelease().directory().resolve("lib");
+    // Releases up to 0.4.0 have no such file.
+    Path compileCommands = libraries.resolveSibling("libexec/server-compile-commands");
     return Commands.createCommand(
         // Linux autogroups give each session an equal CPU share, so one session per server process
         // would starve the coordinator, the blob service and the load processes.
@@ -233,6 +235,9 @@ final class NodeProcesses {
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
         "-Dio.netty.leakDetection.level=disabled",
+        Files.exists(compileCommands)
+            ? List.of("-XX:CompileCommandFile=" + compileCommands)
+            : List.of(),
         Commands.getJavaOptions(settings, "server_java_options"),
         "-cp",
         libraries + "/client/*:" + libraries + "/*:" + RunDirectory.resolvePath("classes"),

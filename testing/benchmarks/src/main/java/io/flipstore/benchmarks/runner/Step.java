@@ -51,6 +51,10 @@ record Step(Action action, int seconds, String label, String servers) {
     KILL,
     /** The same for the leading coordinator. */
     KILL_LEADER,
+    /** The leading coordinator is stopped for the first 60% of the step. */
+    PAUSE_LEADER,
+    /** As {@link #KILL}, for all servers and coordinators. */
+    KILL_ALL,
     /** The servers of the first zone restart one by one, evenly spaced over the step. */
     ROLLING_RESTART,
     /** The shared link carries half of the load for the first second. */

@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 
 /** The kinds of work of a JVM's threads. Linux keeps the first 15 characters of a thread's name. */
 enum ThreadCategory {
-  SERVER_LOOPS("Server loops", "lookup|large-value|disk-read|accept|echo-server"),
+  SERVER_LOOPS("Server loops", "lookup|large-value|disk-read|iou-|accept|echo-server"),
   CLIENT("Client", "flipstore-clien|echo-client"),
   GENERATOR("Generator", "load-"),
   JIT("JIT", "C[12] Compiler"),

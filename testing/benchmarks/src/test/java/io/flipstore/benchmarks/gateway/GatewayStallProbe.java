@@ -18,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 
 /**
- * Times small lookups at the gateways of {@code measure-gateway-stalls}, beside large replies and
+ * Times small lookups at the gateways of {@code measure-stalls gateway}, beside large replies and
  * through flips. Usage: GatewayStallProbe FLIPSTORE_COMMAND HTTP_PORT...
  */
 final class GatewayStallProbe implements Closeable {

@@ -1,3 +1,5 @@
+package io.flipstore.client.benchmarks;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
@@ -10,7 +12,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Alternates chains of two plain lookups with the same chains in a snapshot. See measure-snapshot. */
+/**
+ * Alternates chains of two plain lookups with the same chains in a snapshot. See {@code
+ * measure-client snapshot}.
+ */
 public record SnapshotBenchmark(FlipstoreClient client, int keyCount) {
   private static final int LATENCY_CHAIN_COUNT = 30_000;
   private static final int CPU_ROUND_COUNT = 60;
@@ -31,7 +36,7 @@ public record SnapshotBenchmark(FlipstoreClient client, int keyCount) {
   }
 
   private String compareLatency() {
-    long[][] nanos = new long[2][LATENCY_CHAIN_COUNT];
+    double[][] nanos = new double[2][LATENCY_CHAIN_COUNT];
     for (int index = 0; index < 2 * LATENCY_CHAIN_COUNT; index++) {
       String key = chooseKey();
       long startNanos = System.nanoTime();
@@ -41,7 +46,7 @@ public record SnapshotBenchmark(FlipstoreClient client, int keyCount) {
               : client.readSnapshot(
                   "identity",
                   snapshot -> snapshot.get("segments", snapshot.get("cookies", key).value()));
-      nanos[index % 2][index / 2] = System.nanoTime() - startNanos;
+      nanos[index % 2][index / 2] = (double) (System.nanoTime() - startNanos);
       if (!result.valueAsString().equals(key)) {
         throw new IllegalStateException("A chain returned a wrong value");
       }
@@ -68,13 +73,14 @@ public record SnapshotBenchmark(FlipstoreClient client, int keyCount) {
     for (int index = 0; index < CHAINS_PER_ROUND; index++) {
       String key = chooseKey();
       permits.acquireUninterruptibly();
-      startChain(key, usesSnapshot)
-          .whenComplete((result, failure) -> {
-            if (failure != null || !result.isPresent() || !result.valueAsString().equals(key)) {
-              failureCount.incrementAndGet();
-            }
-            permits.release();
-          });
+      var _ =
+          startChain(key, usesSnapshot)
+              .whenComplete((result, failure) -> {
+                if (failure != null || !result.isPresent() || !result.valueAsString().equals(key)) {
+                  failureCount.incrementAndGet();
+                }
+                permits.release();
+              });
     }
     permits.acquireUninterruptibly(CONCURRENT_CHAIN_COUNT);
     if (failureCount.get() > 0) {

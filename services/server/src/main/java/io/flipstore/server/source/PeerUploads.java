@@ -134,10 +134,10 @@ public final class PeerUploads {
         if (byteCount == 0) {
           throw new EOFException(path + " was truncated during its upload");
         }
+        uploadLimiter.acquireBytes(byteCount);
         while (chunk.hasRemaining()) {
           int length = Math.min(bytes.length, chunk.remaining());
           chunk.get(bytes, 0, length);
-          uploadLimiter.acquireBytes(length);
           output.write(bytes, 0, length);
         }
         offset += byteCount;

@@ -9,6 +9,53 @@ the baseline is now the time before the transfer, so it cannot rise with it, and
 - A server at its base rate would be a straggler beside idle ones at full speed, so heartbeats carry the paced rate.
 - At first a late download aimed at half of the remaining time. In the simulation, with turns, the last bytes then slowed down and the swap took 979 s instead of under 900.
 
+## Pacing by the lookups' whole delay
+
+**Problem.** At full size, servers went from 39% idle to 6% during a swap, and the p99 from 15 to 268 ms. The pacer saw only disk reads, which stayed fast, and never went below 25 MB/s.
+
+**Decision.** One share of the base rates follows one delay: the p90 of a probe's wait for a loop, plus that of the slowest disk (`BackgroundShare`, `LoopDelayProbe`).
+It also scales warming, the canary's lookups and the scrub. The floor is the rate that leaves half of the deadline's slack.
+
+| Signal | Outcome |
+|---|---|
+| The loops' run-queue wait from `schedstat` | Not built. It omits steal time. The loops run at nice -10, so it also omits the wait of the threads that carry their packets |
+| Pressure stall information | Not built. It counts the transfer's own waiting, and a container may lack it |
+| Each request's arrival time | Only datagrams have one. It is part of their read latency |
+| **A thread of normal priority that wakes and passes a task to a loop** | Chosen. It costs 0.4% of a core while there are lookups |
+
+These designs failed in the unit tests' model, or on paper:
+
+- A share of the rate for half of the deadline. That rate grows without bound as the half approaches, so a late server would have sent a burst. The share now multiplies the base rate.
+- Learning the baseline whenever the share is at its minimum. The share left the minimum as soon as the target equalled the delay, and had not recovered after 300 s. A wider band settled at its edge, 14 MB/s.
+  Now ten seconds at the minimum raise the baseline at once, and that increase decays, so a burst of compilation cannot loosen the target for a whole transfer.
+- A target of 1.5 times the baseline. On a modelled machine with 30% steal time it kept 72% of the rate, where the test requires 80%. The target stays at twice the baseline.
+
+All runs below used TLS, the client of 0.4.0 and windows of 5 s, on a 32-core AMD EPYC virtual machine. Latencies are in ms, and no lookup failed.
+
+**A server with one core**, 16,000 Zipf lookups/s and a swap of 250 MB in memory. Both releases ran at the same time on separate cores, with other scenarios beside them.
+
+| Run | 0.4.0: steady p99; worst swap p99; MB/s | acfd2790 |
+|---|---|---|
+| 1, with up to 13% steal time | 170; 134; 23 | 6.7; 7.4; 20 |
+| 2 | 1.6; 24.1; 33 | 1.1; 6.7; 8 |
+| 3 | 2.0; 5.6; 35 | 1.5; 11.6; 9 |
+
+The server's peak CPU use fell from 95 and 97% to 83 and 84% in the quiet runs, but **the worst window is not reliably better**: one run gained and one lost. At 8 MB/s the download is not what delays lookups.
+In a per-thread trace on another machine, the compilers took 8 to 17% of the core during the swap, heartbeats 3%, and warming and the reconciler 2% each. None of these but warming is paced.
+
+**P3.** The same server under a closed loop of 200 lookups, at 100% of its core, had a deadline of 30 s. The download took 13.5, 7.3 and 11.5 s, and the version was live after 25.9, 27.0 and 26.0 s.
+Warming used the time that was left, as it does in 0.4.0.
+
+**One server with four cores**, 25,000 uncached lookups/s and swaps of 2 GB, alternating. The time limit ended the last run.
+
+| | Steady p99 | Worst swap p99 | Added | Median window of the download | MB/s |
+|---|---|---|---|---|---|
+| 0.4.0 | 2.29, 0.94, 1.21 | 2.96, 2.37, 2.10 | 0.67, 1.43, 0.89 | 1.89, 1.14, 1.13 | 100, 100, 100 |
+| a384a53f | 1.56, 0.99 | 1.95, 2.03 | 0.39, 1.04 | 1.36, 1.22 | 94, 100 |
+
+**0.2 ms is missed**, and 20 GB were not run. In both new runs the worst window holds the flip and the canary check, and the next worst the publish or the deletion. Each load JVM was seeing its first swap. The causes were not isolated.
+Writes of 256 KiB did not raise the p90 (0.49 against 0.51). The slow start costs a first swap about one second.
+
 ## The curve
 
 The machines' noise exceeds the effect, so a temporary build (the patch in 534725d4) changed the parameters every second, in random order, during continuous swaps.

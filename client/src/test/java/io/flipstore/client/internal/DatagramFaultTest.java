@@ -130,6 +130,20 @@ class DatagramFaultTest {
   }
 
   @Test
+  void returnsQuicklyToManyServersThatLackedTheKey() {
+    QueueingModel model = createModel(30, 1);
+    TicketKeys unaccepted = new TicketKeys(model.firstTicketKeys.current(), List.of());
+    model.servers.forEach(server -> server.ticketKeys = unaccepted);
+    model.runLoad(LOAD, 1, 3);
+    assertThat(model.clients).allMatch(client -> client.pool.fallbackServerCount >= 30);
+
+    model.servers.forEach(server -> server.ticketKeys = model.firstTicketKeys);
+
+    assertThat(model.runLoad(LOAD, 1, 5).errorShare()).isZero();
+    assertThat(model.clients).allMatch(client -> client.pool.fallbackServerCount == 0);
+  }
+
+  @Test
   void decidesForConnectionsBeforeItsFirstLookupAndReturnsToDatagrams() {
     QueueingModel model = new QueueingModel(ClientTransport.UDP, 1, 3, 100_000, 0);
     model.servers.forEach(server -> server.blocksDatagrams = true);

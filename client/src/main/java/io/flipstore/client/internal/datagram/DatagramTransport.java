@@ -69,6 +69,11 @@ public final class DatagramTransport {
     receiver.handleDatagram(bytes, length, nowNanos);
   }
 
+  /** Returns whether a server has recently answered a request, but not an earlier one. */
+  public boolean hasRecentLoss(long nowNanos) {
+    return sentRequests.hasRecentLoss(nowNanos);
+  }
+
   /** Returns whether a call waits for a lookup that is in flight on {@code path}. */
   public boolean hasNeededLookups(DatagramPath path) {
     return sentRequests.listWaitingLookups(path).stream()

@@ -183,7 +183,7 @@ final class SentRequests {
     boolean isDue =
         waitNanos >= timeoutNanos << Math.min(MAX_BACKOFF_SHIFT, lookup.transmissionCount - 1)
             && (isOvertaken
-                || nowNanos - lastLossNanos < LOSS_MEMORY_NANOS
+                || hasRecentLoss(nowNanos)
                 || waitNanos
                     >= Math.min(MAX_PROBE_DELAY_NANOS, lookup.frame.getRemainingNanos(nowNanos)));
     Long previousNanos = isOvertaken ? request.path.lastProbeNanos : lastProbeNanos;
@@ -196,6 +196,10 @@ final class SentRequests {
     request.path.lastProbeNanos = nowNanos;
     lastProbeNanos = nowNanos;
     return true;
+  }
+
+  boolean hasRecentLoss(long nowNanos) {
+    return nowNanos - lastLossNanos < LOSS_MEMORY_NANOS;
   }
 
   private void releaseBytes(SentRequest request) {

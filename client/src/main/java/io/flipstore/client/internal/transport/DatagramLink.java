@@ -124,9 +124,12 @@ final class DatagramLink implements DatagramPath.Listener {
             && selector.clusterScope.getReplyWaitNanos(nowNanos) < waitNanos / 2);
   }
 
-  /** Pings at the start of a silence. */
-  void queueFirstProbe() {
-    if (probeCount == 0) {
+  /**
+   * On a network that loses datagrams, pings at once, so that the pong ends a needless ejection.
+   * Elsewhere the late answer itself does that.
+   */
+  void recordLostRace(long nowNanos) {
+    if (probeCount == 0 && selector.getTransport().hasRecentLoss(nowNanos)) {
       queueProbe();
     }
   }
@@ -166,6 +169,9 @@ final class DatagramLink implements DatagramPath.Listener {
     hintCount = 0;
     isGoingAway = false;
     portState = PortProber.State.UNKNOWN;
+    if (!isUsable()) {
+      selector.hastenRetries(nowNanos);
+    }
     scope.isBlocked = false; // PENDING does not end its wait.
     endpoint.group.datagrams.recordReply();
     selector.recordReply();

@@ -168,7 +168,7 @@ public final class Endpoint {
       recordGroupFailure(nowNanos);
       DatagramLink usable = findUsableLink();
       if (usable != null) {
-        usable.queueFirstProbe(); // If only a datagram was lost, the pong ends its ejection.
+        usable.recordLostRace(nowNanos);
       }
     }
   }

@@ -25,6 +25,8 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long RETRY_INTERVAL_NANOS = SECONDS.toNanos(2);
 
+  private static final int RETRIES_PER_SUCCESS = 8;
+
   // The first check delays the start, and its mistake costs only a few connections.
   private static final int FIRST_CHECK_ROUNDS = 5;
   private static final long FIRST_CHECK_ROUND_NANOS = MILLISECONDS.toNanos(40);
@@ -46,6 +48,7 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   private final long decisionDeadlineNanos;
   private long lastPollNanos;
   private long nextRetryNanos;
+  private int retryCount;
 
   TransportSelector(ConnectionPool pool, DatagramNetwork network, long nowNanos) {
     this.pool = pool;
@@ -113,6 +116,12 @@ final class TransportSelector implements DatagramNetwork.Receiver {
     hasDecided = true;
   }
 
+  /** Records that a blocked server has answered, so the cause may have ended for others too. */
+  void hastenRetries(long nowNanos) {
+    nextRetryNanos = nowNanos;
+    retryCount += RETRIES_PER_SUCCESS;
+  }
+
   /** Repeats the lookups of blocked servers on connections. */
   void leaveBlockedLinks(long nowNanos) {
     for (DatagramLink link : links) {
@@ -136,11 +145,15 @@ final class TransportSelector implements DatagramNetwork.Receiver {
       nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
       List<DatagramLink> blocked = links.stream().filter(link -> !link.isUsable()).toList();
       if (!blocked.isEmpty()) {
-        blocked.get(pool.random.nextInt(blocked.size())).writePing();
+        int startIndex = pool.random.nextInt(blocked.size());
+        for (int offset = 0; offset < Math.min(blocked.size(), 1 + retryCount); offset++) {
+          blocked.get((startIndex + offset) % blocked.size()).writePing();
+        }
         if (clusterScope.isBlocked && hasReply) {
           tickets.tryRenewEarly(nowNanos); // A ticket is bound to an address, which can change.
         }
       }
+      retryCount = 0;
     }
   }
 

@@ -36,3 +36,14 @@ the build nor a patch. `S3FaultTest` and `RetryPolicyTest` cover each case.
 of the coordinator's connections from publishes. Each table has its own lock and thread. Its batches run in turn, since S3 counts their keys against one prefix's rate.
 The manifest is still deleted alone and first. The blob service applies a batch through its durable single deletion.
 `BucketCleanerTest.purgeDoesNotWaitForTheDeletionOfAnotherTable` holds one table in a deletion while another is purged.
+
+## Measurements
+
+One coordinator, the mock of S3 on loopback, and all commands shared three cores of a busy machine. The files are tiny, so these runs count requests and not bytes.
+Nothing has run against Amazon S3.
+
+| Case | Result |
+|---|---|
+| 20 tables of 2,048 partitions, with 30% of all requests throttled, one run | The builds took 137 s, four at a time, with 18,087 of 60,721 requests throttled. The dataset went live on four servers in 123 s, of which the checks took 47 s, with 36,589 of 121,516 throttled |
+| 20 concurrent purges of abandoned builds with 81,920 objects in all, at 25 ms a request, three runs | 10.5, 9.0 and 9.2 s, which includes starting the commands, with 100 `DeleteObjects` requests |
+| The purge of one build of 2,048 partitions at 25 ms a request, one run | 2.5 s. The tester's run of release 0.4.0 took 56 s |

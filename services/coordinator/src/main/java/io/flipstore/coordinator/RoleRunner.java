@@ -21,6 +21,7 @@ import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.coordinator.latency.HistoryReplica;
 import io.flipstore.coordinator.latency.SwapLatencyRecorder;
+import io.flipstore.coordinator.leader.CoordinatorPoller;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.LoopMetrics;
 import io.flipstore.coordinator.zookeeper.EmbeddedZooKeeper;
@@ -36,6 +37,7 @@ import io.flipstore.runtime.TlsSettings;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -257,6 +259,9 @@ final class RoleRunner implements RoleSource {
       Thread.ofVirtual().name("table-recorder").start(recorder::runUntilTermEnds);
       SwapLatencyRecorder swapLatency = new SwapLatencyRecorder(loop, history.getStore());
       Thread.ofVirtual().name("swap-latency").start(swapLatency::runUntilTermEnds);
+      Thread.ofVirtual()
+          .name("coordinator-poll")
+          .start(new CoordinatorPoller(loop, this::fetchCoordinators)::runUntilTermEnds);
       Thread.ofVirtual().name("history-merge").start(history::mergePeerHistories);
       Thread.ofVirtual()
           .name("bucket-probe")
@@ -290,6 +295,13 @@ final class RoleRunner implements RoleSource {
       term = null;
     }
     Thread.sleep(TERM_RETRY_DELAY);
+  }
+
+  /** A coordinator need not be able to reach its own address. */
+  private List<CoordinatorStatus> fetchCoordinators() {
+    return peers.getCoordinators().stream()
+        .map(status -> status.id().equals(ensemble.self().id()) ? getStatus() : status)
+        .toList();
   }
 
   private void deleteOldFiles() {

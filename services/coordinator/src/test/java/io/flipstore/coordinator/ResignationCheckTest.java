@@ -96,6 +96,6 @@ class ResignationCheckTest {
 
   private static CoordinatorStatus createStatus(CoordinatorRole role, String certificateProblem) {
     return new CoordinatorStatus(
-        "id", "host:1", role, null, new ProcessStatus("1", false, certificateProblem));
+        "id", "host:1", role, null, new ProcessStatus("1", false, certificateProblem, 0));
   }
 }

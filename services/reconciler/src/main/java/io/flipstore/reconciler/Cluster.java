@@ -42,6 +42,7 @@ public final class Cluster {
   public final Fleet fleet;
   public final EarlierLeases earlierLeases;
   public final RemovedServers removedServers;
+  public final FeatureLevel featureLevel;
   public final HistoryGaps historyGaps = new HistoryGaps(this);
   public final NavigableMap<String, Table> tables = new TreeMap<>();
   public final NavigableMap<String, Dataset> datasets = new TreeMap<>();
@@ -85,6 +86,7 @@ public final class Cluster {
     fleet = new Fleet(state.servers(), termStartMillis);
     earlierLeases = new EarlierLeases(this, state.control());
     removedServers = new RemovedServers(this, state.control().removedServerIds());
+    featureLevel = new FeatureLevel(this, state.control().featureLevel());
     appliedRequests = new AppliedRequests(state.control().appliedRequestIds());
     buildDeletions = new LinkedHashSet<>(state.control().buildDeletions());
     hasEndpointMarkers = state.control().hasEndpointMarkers();
@@ -238,7 +240,8 @@ public final class Cluster {
                 earlierLeases.getUnknownLeaseServerIds(),
                 removedServers.getIds(),
                 List.copyOf(buildDeletions),
-                historyGaps.uncheckedAfterRevision));
+                historyGaps.uncheckedAfterRevision,
+                featureLevel.toRecord()));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

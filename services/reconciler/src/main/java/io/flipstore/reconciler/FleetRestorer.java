@@ -82,12 +82,13 @@ final class FleetRestorer {
           "Servers %s are in no routing that was found. Purges wait until each has rejoined with its data directory, or until 'flipstore decommission ID --disk-erased'"
               .formatted(omittedIds));
     }
+    ControlRecord control = fleet == null ? ControlRecord.EMPTY : fleet.value().toControlRecord();
     return new ClusterState(
         List.copyOf(records.values()),
         state.tables(),
         restored.placements(),
         List.of(),
-        fleet == null ? ControlRecord.EMPTY : fleet.value().toControlRecord());
+        control.raiseFeatureLevel(routing.fields().getValue(Routing.FEATURE_LEVEL)));
   }
 
   private static ServerRecord restoreMember(
@@ -107,7 +108,9 @@ final class FleetRestorer {
                 server.fields().getValue(ServerInfo.IS_NEW),
                 server.fields().getValue(ServerInfo.HAS_PREDECESSOR))
             .withCapabilities(
-                new ServerCapabilities(server.fields().getValue(ServerInfo.ACCEPTS_DATAGRAMS)));
+                new ServerCapabilities(
+                    server.fields().getValue(ServerInfo.ACCEPTS_DATAGRAMS),
+                    stored == null ? 0 : stored.capabilities().maxFeatureLevel()));
     if (stored == null) {
       return record;
     }

@@ -1,5 +1,7 @@
 package io.flipstore.reconciler;
 
+import io.flipstore.adminapi.Feature;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
@@ -145,6 +147,17 @@ public final class Reconciler {
   /** Notes that every endpoint of the bucket has received its marker. */
   public void recordEndpointMarkers() {
     cluster.hasEndpointMarkers = true;
+  }
+
+  /** Notes which feature levels the coordinators support. The list must have all of them. */
+  public void recordCoordinators(List<CoordinatorStatus> coordinators) {
+    cluster.featureLevel.recordCoordinators(coordinators);
+  }
+
+  /** Calls {@link FeatureLevel#enableFeature} for the whole fleet. */
+  public void enableFeature(Feature feature) {
+    cluster.readClock();
+    cluster.featureLevel.enableFeature(feature, cluster.fleet.getServers());
   }
 
   /**

@@ -102,8 +102,9 @@ final class RoutingBuilder {
       }
     }
     TaggedFields fields =
-        TaggedFields.EMPTY.withValue(
-            Routing.UNCHECKED_AFTER_REVISION, cluster.historyGaps.uncheckedAfterRevision);
+        TaggedFields.EMPTY
+            .withValue(Routing.UNCHECKED_AFTER_REVISION, cluster.historyGaps.uncheckedAfterRevision)
+            .withValue(Routing.FEATURE_LEVEL, cluster.featureLevel.getLevel());
     if (routing.revision() == 0
         || !fields.equals(routing.fields())
         || cluster.revision < cluster.requestedRevision

@@ -263,7 +263,8 @@ class ConsoleTest {
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
         List.of(),
         List.of(new ClusterEvent(1, 0, true, false, MARKUP)),
-        null);
+        null,
+        0);
   }
 
   private TableStatus createTable(String name) {

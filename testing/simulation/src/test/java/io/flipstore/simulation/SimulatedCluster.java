@@ -1,8 +1,12 @@
 package io.flipstore.simulation;
 
+import io.flipstore.adminapi.FeatureLevels;
+import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionState;
@@ -42,6 +46,13 @@ final class SimulatedCluster {
   final List<Consumer<Routing>> commitListeners = new ArrayList<>();
   final List<BiConsumer<RollbackRequest, PublishResult>> rollbackListeners = new ArrayList<>();
   final List<String> restoreWarnings = new ArrayList<>();
+
+  /** What a new leader learns from the coordinators. */
+  final List<CoordinatorStatus> coordinators =
+      new ArrayList<>(
+          List.of(
+              createCoordinator("coordinator-0", CoordinatorRole.LEADER, FeatureLevels.MAX_LEVEL)));
+
   final SplittableRandom random;
   final SwapSettings settings;
 
@@ -76,6 +87,11 @@ final class SimulatedCluster {
     this.roundMillis = roundMillis;
     random = new SplittableRandom(seed);
     electLeader();
+  }
+
+  static CoordinatorStatus createCoordinator(String id, CoordinatorRole role, int maxFeatureLevel) {
+    return new CoordinatorStatus(
+        id, id, role, null, new ProcessStatus("unknown", false, null, maxFeatureLevel));
   }
 
   long getNowMillis() {

@@ -48,6 +48,7 @@ final class SimulatedLeader implements ReconcilerClock {
             cluster.leaderSettings,
             this,
             cluster.committedState);
+    reconciler.recordCoordinators(cluster.coordinators);
     cluster.scheduler.scheduleOnce(cluster.roundMillis, this::runRound);
   }
 

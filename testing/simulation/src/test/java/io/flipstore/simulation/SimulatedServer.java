@@ -1,5 +1,6 @@
 package io.flipstore.simulation;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.adminapi.heartbeat.DiskReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
@@ -59,6 +60,7 @@ final class SimulatedServer {
 
   boolean hasUnscannedDisk;
   boolean acceptsDatagrams = true;
+  int maxFeatureLevel = FeatureLevels.MAX_LEVEL;
   List<DiskReport> diskReports = List.of();
 
   boolean dropsResponses;
@@ -299,7 +301,7 @@ final class SimulatedServer {
         versions,
         false,
         hasUnscannedDisk,
-        new ProcessStatus("unknown", isCertificateExpired, null),
+        new ProcessStatus("unknown", isCertificateExpired, null, maxFeatureLevel),
         acceptsDatagrams);
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     its newest version
  * @param events the most recent events, oldest first
  * @param bucketProblem why the leader cannot read the bucket
+ * @param featureLevel the level that every coordinator and server must support
  */
 public record ClusterStatus(
     String clusterId,
@@ -23,7 +24,8 @@ public record ClusterStatus(
     List<ServerStatus> servers,
     List<PublishResult> waitingPublishes,
     List<ClusterEvent> events,
-    @Nullable String bucketProblem) {
+    @Nullable String bucketProblem,
+    int featureLevel) {
   public ClusterStatus addWaitingPublishes(List<PublishResult> publishes) {
     return new ClusterStatus(
         clusterId,
@@ -34,6 +36,7 @@ public record ClusterStatus(
         servers,
         Stream.concat(waitingPublishes.stream(), publishes.stream()).toList(),
         events,
-        bucketProblem);
+        bucketProblem,
+        featureLevel);
   }
 }

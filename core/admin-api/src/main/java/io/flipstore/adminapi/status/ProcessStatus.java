@@ -1,5 +1,6 @@
 package io.flipstore.adminapi.status;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.NodeContext;
 import java.util.Objects;
@@ -9,11 +10,15 @@ import org.jspecify.annotations.Nullable;
  * What a server or coordinator reports about its own process.
  *
  * @param certificateProblem null unless its certificate has expired or expires soon
+ * @param maxFeatureLevel the highest feature level that it supports
  */
 public record ProcessStatus(
-    String softwareVersion, boolean isCertificateExpired, @Nullable String certificateProblem) {
+    String softwareVersion,
+    boolean isCertificateExpired,
+    @Nullable String certificateProblem,
+    int maxFeatureLevel) {
   /** The status of a process that has not reported one. */
-  public static final ProcessStatus UNKNOWN = new ProcessStatus("unknown", false, null);
+  public static final ProcessStatus UNKNOWN = new ProcessStatus("unknown", false, null, 0);
 
   public ProcessStatus {
     // Release 0.2.0 reports "0.1.0", and release 0.1.0 reports no process status.
@@ -29,6 +34,7 @@ public record ProcessStatus(
         node.findCertificateExpiry()
             .filter(HostCertificate::isExpiryWarningDue)
             .map(expiry -> "certificate " + (isExpired ? "expired" : "expires") + " at " + expiry)
-            .orElse(null));
+            .orElse(null),
+        FeatureLevels.MAX_LEVEL);
   }
 }

@@ -6,10 +6,11 @@ package io.flipstore.adminapi.witness;
  *
  * @param revision 0 if the server has never received routing
  * @param routingSnapshot an argument for {@code RoutingLog.applyUpdate}; empty if there is none
+ * @param maxFeatureLevel the highest feature level that the server supports
  */
 @SuppressWarnings("ArrayRecordComponent") // A message that is never compared or modified.
 public record ServerWitness(
-    String clusterId, String serverId, long revision, byte[] routingSnapshot) {
+    String clusterId, String serverId, long revision, byte[] routingSnapshot, int maxFeatureLevel) {
   /** The path on a server's HTTP port. */
   public static final String PATH = "/v1/witness";
 

@@ -1,5 +1,6 @@
 package io.flipstore.adminapi.witness;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
@@ -31,7 +32,7 @@ public final class WitnessReader {
    */
   public ServerWitness readServer(String address, Duration timeout) throws IOException {
     ServerWitness witness =
-        fetchWitness(address, "?" + ServerWitness.REVISION_ONLY_PARAMETER, timeout);
+        fetchWitness(address, "&" + ServerWitness.REVISION_ONLY_PARAMETER, timeout);
     synchronized (this) {
       if (witness.revision() > log.getRouting().revision()) {
         log.applyUpdate(fetchWitness(address, "", SNAPSHOT_TIMEOUT).routingSnapshot());
@@ -40,10 +41,14 @@ public final class WitnessReader {
     return witness;
   }
 
-  private ServerWitness fetchWitness(String address, String query, Duration timeout)
+  private ServerWitness fetchWitness(String address, String querySuffix, Duration timeout)
       throws IOException {
     ServerWitness witness =
-        client.getJson(address, ServerWitness.PATH + query, ServerWitness.class, timeout);
+        client.getJson(
+            address,
+            ServerWitness.PATH + "?" + FeatureLevels.QUERY + querySuffix,
+            ServerWitness.class,
+            timeout);
     if (!clusterId.equals(witness.clusterId())) {
       throw new IOException(
           "%s has cluster id '%s', expected '%s'"

@@ -36,6 +36,9 @@ public record Routing(
       new TaggedField<>(
           24, ReadableTables.ALL, ReadableTables::writeTables, ReadableTables::readTables);
 
+  /** The level that every coordinator and server must support. Clients need not. */
+  public static final TaggedField<Integer> FEATURE_LEVEL = TaggedField.ofVarint(30);
+
   /** The state of a process that has received no routing. */
   public static final Routing EMPTY = new Routing("", 0, Map.of(), Map.of(), Map.of());
 

@@ -1,9 +1,11 @@
 package io.flipstore.coordinator.api;
 
 import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
 import io.flipstore.coordinator.bucket.BucketAccess;
+import io.flipstore.coordinator.ensemble.DiskImage;
 import io.flipstore.coordinator.gate.MemberReport;
 import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.runtime.auth.Right;
@@ -33,7 +35,9 @@ final class MemberRoutes {
         StartGate.IMAGE_PATH,
         exchange -> {
           exchange.requireRight(Right.NODE);
-          return gate.readImage();
+          DiskImage image = gate.readImage();
+          FeatureLevels.checkCaller(exchange, image.summary().featureLevel());
+          return image;
         });
     router.addRoute(
         "GET",
@@ -49,7 +53,9 @@ final class MemberRoutes {
     exchange.requireRight(Right.NODE);
     Optional<LeaderTerm> term = roles.findTerm();
     term.ifPresent(running -> running.loop().runCommand(_ -> {}));
-    return gate.createReport(term.isPresent());
+    MemberReport report = gate.createReport(term.isPresent());
+    FeatureLevels.checkCaller(exchange, report.disk().featureLevel());
+    return report;
   }
 
   private RestoreResult restoreCluster(Exchange exchange) throws Exception {

@@ -30,7 +30,8 @@ public final class StatusVisibility {
             .filter(publish -> isVisible.test(publish.table()))
             .toList(),
         List.of(),
-        status.bucketProblem());
+        status.bucketProblem(),
+        status.featureLevel());
   }
 
   public static Predicate<String> getVisibleTables(Principal principal) {

@@ -2,6 +2,7 @@ package io.flipstore.coordinator.bucket;
 
 import static io.flipstore.objectstore.BucketLayout.getDropKey;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.bucket.SnapshotStore.CommitId;
 import io.flipstore.coordinator.leader.RecordedTable;
@@ -42,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,7 +66,19 @@ public final class BucketWitness {
   /** The result of {@link #readHighestCommit}. */
   public record HighestCommit(long zxid, long revision) {}
 
-  private record Marker(String clusterId, long zxid) {}
+  private record Marker(String clusterId, long zxid, int featureLevel) {
+    /**
+     * Release 0.4.0 ignores {@code featureLevel}. It refuses the bucket of another cluster before
+     * it restores or writes anything, and its error quotes the id.
+     */
+    static Marker create(String clusterId, long zxid, int featureLevel) {
+      String suffix =
+          featureLevel == 0
+              ? ""
+              : " at feature level " + featureLevel + ", which needs a newer release";
+      return new Marker(clusterId + suffix, zxid, featureLevel);
+    }
+  }
 
   private record TableRecords(RecordedTable table, CommitId commit) {}
 
@@ -90,6 +104,9 @@ public final class BucketWitness {
   private final SnapshotStore<FleetRecord> serverSnapshots;
   private final String clusterId;
 
+  /** The highest level of any list of servers that this process has started to write. */
+  private final AtomicInteger writtenFeatureLevel = new AtomicInteger();
+
   public BucketWitness(BlobStore store, String clusterId) {
     this.store = store;
     this.clusterId = clusterId;
@@ -109,7 +126,7 @@ public final class BucketWitness {
 
   /** Like {@link #readHighestZxid}, with the highest routing revision of any snapshot. */
   public HighestCommit readHighestCommit() throws IOException {
-    long zxid = readMarkerZxid();
+    long zxid = readMarker().zxid();
     CommitId servers = serverSnapshots.readNewestCommit();
     zxid = Math.max(zxid, servers.zxid());
     long revision = servers.revision();
@@ -157,10 +174,15 @@ public final class BucketWitness {
     }
   }
 
+  /** Returns the feature level in the marker, which is written before the list of servers. */
+  public int readFeatureLevel() throws IOException {
+    return readMarker().featureLevel();
+  }
+
   /** Returns null if the bucket has no intact list of servers. */
   public @Nullable Snapshot<FleetRecord> readServers(Consumer<String> unreadableObjects)
       throws IOException {
-    readMarkerZxid(); // Refuses the bucket of another cluster.
+    readMarker(); // Refuses the bucket of another cluster.
     return serverSnapshots
         .readSnapshot(unreadableObjects)
         .map(stored -> new Snapshot<>(stored.commit().revision(), stored.value()))
@@ -216,6 +238,11 @@ public final class BucketWitness {
   }
 
   void writeServers(CommitId commit, FleetRecord fleet) throws IOException {
+    int level = fleet.featureLevel().level();
+    writtenFeatureLevel.accumulateAndGet(level, Math::max);
+    if (level > 0 && readFeatureLevel() < level) {
+      writeMarker(commit.zxid());
+    }
     List<ServerRecord> servers = fleet.servers();
     Set<ServerRecord> omitted =
         Set.copyOf(
@@ -227,12 +254,7 @@ public final class BucketWitness {
                 .toList());
     serverSnapshots.writeSnapshot(
         commit,
-        new FleetRecord(
-            servers.stream().filter(server -> !omitted.contains(server)).toList(),
-            fleet.maxLeaseMillis(),
-            fleet.unknownLeaseServerIds(),
-            fleet.removedServerIds(),
-            fleet.appliedRequestIds()));
+        fleet.withServers(servers.stream().filter(server -> !omitted.contains(server)).toList()));
   }
 
   /**
@@ -242,9 +264,9 @@ public final class BucketWitness {
    */
   RecordedState readRecordedState() throws IOException {
     if (store.get(MARKER_KEY).isEmpty()) {
-      recordStore.createRecord(MARKER_KEY, new Marker(clusterId, 0));
+      recordStore.createRecord(MARKER_KEY, Marker.create(clusterId, 0, 0));
     }
-    readMarkerZxid();
+    readMarker();
     List<TableRecords> tables = readAllRecords(repository.listTables());
     return new RecordedState(
         tables.stream().map(TableRecords::table).toList(),
@@ -274,8 +296,13 @@ public final class BucketWitness {
    * @throws AdminException if the bucket belongs to another cluster
    */
   Instant writeMarker(long zxid) throws IOException {
-    long highestZxid = Math.max(zxid, readMarkerZxid());
-    recordStore.writeRecord(MARKER_KEY, new Marker(clusterId, highestZxid));
+    Marker stored = readMarker();
+    int level = Math.max(stored.featureLevel(), writtenFeatureLevel.get());
+    recordStore.writeRecord(
+        MARKER_KEY, Marker.create(clusterId, Math.max(zxid, stored.zxid()), level));
+    if (level < writtenFeatureLevel.get()) {
+      return writeMarker(zxid); // This write may have replaced that of a concurrent raise.
+    }
     return store
         .head(MARKER_KEY)
         .orElseThrow(() -> new BlobNotFoundException(MARKER_KEY))
@@ -401,26 +428,27 @@ public final class BucketWitness {
     }
   }
 
-  private long readMarkerZxid() throws IOException {
+  private Marker readMarker() throws IOException {
     Marker marker;
     try {
       marker =
           recordStore
               .readRecord(MARKER_KEY, Marker.class)
               .map(RecordStore.StoredRecord::value)
-              .orElse(new Marker(clusterId, 0));
+              .orElse(Marker.create(clusterId, 0, 0));
     } catch (UnreadableRecordException e) {
       throw new IOException(
           "%s. Delete it if this is the bucket of cluster '%s'"
               .formatted(e.getMessage(), clusterId),
           e);
     }
-    if (!clusterId.equals(marker.clusterId())) {
+    FeatureLevels.checkSupport(marker.featureLevel());
+    if (!marker.equals(Marker.create(clusterId, marker.zxid(), marker.featureLevel()))) {
       throw new AdminException(
           AdminException.Code.REJECTED,
           "The bucket belongs to cluster '%s', but cluster_id is '%s'. Give each cluster its own blob_store.prefix"
               .formatted(marker.clusterId(), clusterId));
     }
-    return marker.zxid();
+    return marker;
   }
 }

@@ -19,7 +19,8 @@ public record DiskSummary(
     long zxid,
     long revision,
     List<String> serverAddresses,
-    long uncheckedAfterRevision) {
+    long uncheckedAfterRevision,
+    int featureLevel) {
   /** The order of ZooKeeper's election: the last of a quorum holds every committed write. */
   public static final Comparator<DiskSummary> HISTORY_ORDER =
       Comparator.comparingLong(DiskSummary::currentEpoch).thenComparingLong(DiskSummary::zxid);
@@ -27,14 +28,17 @@ public record DiskSummary(
   /** A disk that has no database or an unreadable one. */
   public static final DiskSummary EMPTY = new DiskSummary(-1, 0, 0, 0, List.of());
 
-  /** Creates the summary of a state without a gap that awaits the bucket's check. */
+  /**
+   * Creates the summary of a state at feature level 0, without a gap that awaits the bucket's
+   * check.
+   */
   public DiskSummary(
       long currentEpoch,
       long acceptedEpoch,
       long zxid,
       long revision,
       List<String> serverAddresses) {
-    this(currentEpoch, acceptedEpoch, zxid, revision, serverAddresses, 0);
+    this(currentEpoch, acceptedEpoch, zxid, revision, serverAddresses, 0, 0);
   }
 
   /** Returns whether a leader has started from an older state than that snapshot of the bucket. */

@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.gate;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.status.VersionState;
@@ -11,6 +12,7 @@ import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
@@ -63,6 +65,8 @@ record RestoredState(
     ClusterState state =
         StateRestorer.restoreState(
             routing, tables, fleet, System.currentTimeMillis(), warnings::add);
+    ControlRecord control = state.control().raiseFeatureLevel(bucket.readFeatureLevel());
+    FeatureLevels.checkSupport(control.featureLevel().level());
     // Otherwise the start gate would wait for the servers that a forced restore did without.
     List<ServerRecord> servers =
         state.servers().stream()
@@ -70,8 +74,7 @@ record RestoredState(
                 responses.answeredIds().contains(server.id()) ? server : markUnavailable(server))
             .toList();
     return new RestoredState(
-        new ClusterState(
-            servers, state.tables(), state.placements(), state.events(), state.control()),
+        new ClusterState(servers, state.tables(), state.placements(), state.events(), control),
         Math.max(Routing.getEpoch(routing.revision()), bucketEpoch),
         responses,
         unreadableObjects,

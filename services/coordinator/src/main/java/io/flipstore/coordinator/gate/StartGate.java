@@ -1,6 +1,7 @@
 package io.flipstore.coordinator.gate;
 
 import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
@@ -306,7 +307,8 @@ public final class StartGate {
 
   private <T> T fetchFromPeer(CoordinatorAddress peer, String path, Class<T> type, Duration timeout)
       throws IOException {
-    return client.getJson(peer.address(), CoordinatorApi.addVersion(path), type, timeout);
+    String target = CoordinatorApi.addVersion(path) + "&" + FeatureLevels.QUERY;
+    return client.getJson(peer.address(), target, type, timeout);
   }
 
   private void setWaitReason(String reason) {

@@ -48,7 +48,9 @@ final class MemberDatabase {
     MemberDatabase database = new MemberDatabase();
     DataTree tree = database.tree;
     long zxid = ZxidUtils.makeZxid(epoch, 0);
-    byte[] header = StateHeader.encode(clusterId, Routing.createRevision(epoch, 0));
+    byte[] header =
+        StateHeader.encode(
+            state.getFeatureLevel(), clusterId, Routing.createRevision(epoch, 0), null);
     try {
       for (String path : List.of("/", Quotas.procZookeeper, Quotas.quotaZookeeper)) {
         tree.setACL(path, createAcl(), 0);
@@ -109,7 +111,8 @@ final class MemberDatabase {
             tree.lastProcessedZxid,
             header.revision(),
             serverAddresses,
-            control.uncheckedAfterRevision()),
+            control.uncheckedAfterRevision(),
+            header.getFeatureLevel()),
         snapshot.toByteArray());
   }
 

@@ -6,7 +6,6 @@ import io.flipstore.coordinator.ensemble.StateHeader;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,12 +53,11 @@ final class ZooKeeperStateStore implements StateStore {
             ? Long.valueOf(header.revision())
             : header.gapStartRevision();
     byte[] claim =
-        Json.toBytes(
-            new StateHeader(
-                StateHeader.FORMAT_VERSION,
-                clusterId,
-                Routing.createRevision(epoch, 0),
-                gapStartRevision));
+        StateHeader.encode(
+            header.getFeatureLevel(),
+            clusterId,
+            Routing.createRevision(epoch, 0),
+            gapStartRevision);
     headerVersion = stat.getVersion();
     writeHeader(claim, List.of());
 
@@ -92,7 +90,9 @@ final class ZooKeeperStateStore implements StateStore {
       addDocumentChanges(documents, operations);
     }
     try {
-      Stat stat = writeHeader(StateHeader.encode(clusterId, revision), operations);
+      Stat stat =
+          writeHeader(
+              StateHeader.encode(state.getFeatureLevel(), clusterId, revision, null), operations);
       storedDocuments = documents;
       storedState = state;
       return stat.getMzxid();

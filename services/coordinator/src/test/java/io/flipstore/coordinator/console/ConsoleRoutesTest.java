@@ -39,7 +39,8 @@ class ConsoleRoutesTest {
             List.of(),
             List.of(),
             List.of(new ClusterEvent(1, 0, false, false, "Dropped table hidden")),
-            null);
+            null,
+            0);
     LookupHistogram histogram = new LookupHistogram();
     histogram.recordCall(1, 1, 0, 0);
     LatencyStore latency = new LatencyStore(System::currentTimeMillis);

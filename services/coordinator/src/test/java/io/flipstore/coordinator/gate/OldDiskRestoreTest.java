@@ -12,6 +12,7 @@ import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ControlRecord;
+import io.flipstore.reconciler.state.FeatureLevelRecord;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.CoordinatorAddress;
 import java.io.IOException;
@@ -71,7 +72,15 @@ class OldDiskRestoreTest {
     bucket.writeRestoredState(ClusterState.EMPTY, /* zxid= */ 1, snapshotRevision);
     ConsensusEngine engine = new EmbeddedZooKeeper(dataDirectory, CLUSTER_ID);
     ControlRecord control =
-        new ControlRecord(List.of(), 0, false, List.of(), List.of(), List.of(), OLD_REVISION);
+        new ControlRecord(
+            List.of(),
+            0,
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            OLD_REVISION,
+            FeatureLevelRecord.INITIAL);
     engine.installImage(
         engine.createImage(
             new ClusterState(List.of(), List.of(), List.of(), List.of(), control),

@@ -72,7 +72,8 @@ class WitnessQueryTest {
           try (exchange) {
             byte[] body =
                 Json.toBytes(
-                    new ServerWitness(clusterId, serverId, 1, log.getUpdatesSince(0).getFirst()));
+                    new ServerWitness(
+                        clusterId, serverId, 1, log.getUpdatesSince(0).getFirst(), 0));
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
           }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.coordinator.ensemble.DiskImage;
 import io.flipstore.coordinator.ensemble.Ensemble;
@@ -100,7 +101,8 @@ class ZooKeeperStateStoreTest {
   void earlierTermIsFencedWhenTheHeaderVersionWraps() throws Exception {
     member.close();
     MemberDatabase database = MemberDatabase.createFromState(CLUSTER_ID, 0, ClusterState.EMPTY);
-    database.tree.setData(StateCodec.ROOT_PATH, StateHeader.encode(CLUSTER_ID, 0), -3, 0, 0);
+    database.tree.setData(
+        StateCodec.ROOT_PATH, StateHeader.encode(0, CLUSTER_ID, 0, null), -3, 0, 0);
     disk.installImage(database.encodeImage(CLUSTER_ID, 0, 0));
     startMember();
 
@@ -148,7 +150,7 @@ class ZooKeeperStateStoreTest {
     try (ZooKeeper session =
         new ZooKeeper("127.0.0.1:" + (ports.getFirstPort() + 1), 10_000, _ -> {})) {
       session.addAuthInfo("digest", ZooKeeperProperties.SUPERUSER_CREDENTIALS.getBytes(UTF_8));
-      session.setData(StateCodec.ROOT_PATH, Json.toBytes(new StateHeader(1, CLUSTER_ID, 0)), -1);
+      session.setData(StateCodec.ROOT_PATH, Json.toBytes(new StateHeader(1, CLUSTER_ID, 0, null)), -1);
       session.create(
           "/flipstore/placement-table-0000000000000000",
           StateCodec.encodeDocument(state.placements().getFirst()),
@@ -234,9 +236,31 @@ class ZooKeeperStateStoreTest {
   void stateOfAnotherClusterOrFormatIsAnError() {
     assertThatThrownBy(new EmbeddedZooKeeper(directory, "other")::readImage)
         .hasMessageContaining("belongs to cluster 'test', but cluster_id is 'other'");
-    byte[] newerHeader = Json.toBytes(new StateHeader(3, CLUSTER_ID, 0));
+    byte[] newerHeader = StateHeader.encode(FeatureLevels.MAX_LEVEL + 1, CLUSTER_ID, 0, null);
     assertThatThrownBy(() -> StateHeader.decode(newerHeader, CLUSTER_ID))
-        .hasMessageContaining("too new for this release: expected format version 2, actual 3");
+        .hasMessageContaining("too new for this release: expected format version 1 to");
+  }
+
+  @Test
+  void formatVersionGrowsWithTheFeatureLevelAndStaysInLaterTerms() throws Exception {
+    commitInNewTerm(ClusterState.EMPTY);
+    assertThat(readFormatVersion()).isEqualTo(2);
+
+    commitInNewTerm(
+        new ClusterState(
+            List.of(), List.of(), List.of(), List.of(), ControlRecord.EMPTY.raiseFeatureLevel(1)));
+    assertThat(readFormatVersion()).isEqualTo(3);
+
+    try (StateStore store = member.startTerm()) {
+      assertThat(store.getInitialState().getFeatureLevel()).isOne();
+      assertThat(readFormatVersion()).isEqualTo(3);
+    }
+  }
+
+  private int readFormatVersion() throws IOException {
+    MemberDatabase database = MemberDatabase.decodeImage(disk.readImage().orElseThrow());
+    return Json.parse(database.tree.getNode(StateCodec.ROOT_PATH).getData(), StateHeader.class)
+        .formatVersion();
   }
 
   /** Returns the state that the term started from. */

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.membership;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
@@ -40,6 +41,11 @@ public final class HeartbeatProcessor {
     if (heartbeat.highestRevision() > cluster.revision) {
       return "Server '%s' has seen state revision %d, but the coordinators are at %d; if their disks were lost, run 'flipstore coordinator restore'"
           .formatted(identity.id(), heartbeat.highestRevision(), cluster.revision);
+    }
+    int maxFeatureLevel = heartbeat.process().maxFeatureLevel();
+    if (maxFeatureLevel < cluster.featureLevel.getLevel()) {
+      return FeatureLevels.describeRefusal(
+          "Server '" + identity.id() + "'", maxFeatureLevel, cluster.featureLevel.getLevel());
     }
     Server server = cluster.fleet.findServer(identity.id());
     if (server == null) {
@@ -104,7 +110,9 @@ public final class HeartbeatProcessor {
             : Timing.DISTANT_PAST;
     boolean isFirstOfTerm = server.heartbeat == null;
     server.heartbeat = heartbeat;
-    server.setCapabilities(new ServerCapabilities(heartbeat.acceptsDatagrams()));
+    server.setCapabilities(
+        new ServerCapabilities(
+            heartbeat.acceptsDatagrams(), heartbeat.process().maxFeatureLevel()));
     server.lastHeartbeatMillis = cluster.nowMillis;
     server.zone.lastHeartbeatMillis = cluster.nowMillis;
     server.expectedRevision = cluster.revision;

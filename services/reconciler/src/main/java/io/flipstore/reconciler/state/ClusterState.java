@@ -38,6 +38,10 @@ public record ClusterState(
     this(servers, tables, placements, List.of(), ControlRecord.EMPTY);
   }
 
+  public int getFeatureLevel() {
+    return control.featureLevel().level();
+  }
+
   public ClusterState withTicketKeys(@Nullable TicketKeyRing keys) {
     return new ClusterState(servers, tables, placements, events, control, keys);
   }

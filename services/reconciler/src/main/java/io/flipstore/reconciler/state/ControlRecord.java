@@ -23,13 +23,29 @@ public record ControlRecord(
     List<String> unknownLeaseServerIds,
     List<String> removedServerIds,
     List<BuildDeletion> buildDeletions,
-    long uncheckedAfterRevision) {
+    long uncheckedAfterRevision,
+    FeatureLevelRecord featureLevel) {
   public static final ControlRecord EMPTY =
-      new ControlRecord(List.of(), 0, false, List.of(), List.of(), List.of(), 0);
+      new ControlRecord(
+          List.of(), 0, false, List.of(), List.of(), List.of(), 0, FeatureLevelRecord.INITIAL);
 
   public ControlRecord {
     unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
     buildDeletions = requireNonNullElse(buildDeletions, List.of());
+    featureLevel = requireNonNullElse(featureLevel, FeatureLevelRecord.INITIAL);
+  }
+
+  /** Returns this record with a feature level of at least {@code minLevel}. */
+  public ControlRecord raiseFeatureLevel(int minLevel) {
+    return new ControlRecord(
+        appliedRequestIds,
+        maxLeaseMillis,
+        hasEndpointMarkers,
+        unknownLeaseServerIds,
+        removedServerIds,
+        buildDeletions,
+        uncheckedAfterRevision,
+        featureLevel.raiseTo(minLevel));
   }
 }

@@ -17,12 +17,14 @@ public record FleetRecord(
     long maxLeaseMillis,
     List<String> unknownLeaseServerIds,
     List<String> removedServerIds,
-    List<String> appliedRequestIds) {
+    List<String> appliedRequestIds,
+    FeatureLevelRecord featureLevel) {
   public FleetRecord {
     servers = List.copyOf(servers);
     unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
     appliedRequestIds = requireNonNullElse(appliedRequestIds, List.of());
+    featureLevel = requireNonNullElse(featureLevel, FeatureLevelRecord.INITIAL);
   }
 
   public static FleetRecord fromState(ClusterState state) {
@@ -32,12 +34,23 @@ public record FleetRecord(
         control.maxLeaseMillis(),
         control.unknownLeaseServerIds(),
         control.removedServerIds(),
-        control.appliedRequestIds());
+        control.appliedRequestIds(),
+        control.featureLevel());
   }
 
   public FleetRecord withoutRequestIds() {
     return new FleetRecord(
-        servers, maxLeaseMillis, unknownLeaseServerIds, removedServerIds, List.of());
+        servers, maxLeaseMillis, unknownLeaseServerIds, removedServerIds, List.of(), featureLevel);
+  }
+
+  public FleetRecord withServers(List<ServerRecord> newServers) {
+    return new FleetRecord(
+        newServers,
+        maxLeaseMillis,
+        unknownLeaseServerIds,
+        removedServerIds,
+        appliedRequestIds,
+        featureLevel);
   }
 
   public ControlRecord toControlRecord() {
@@ -48,6 +61,7 @@ public record FleetRecord(
         unknownLeaseServerIds,
         removedServerIds,
         List.of(),
-        0);
+        0,
+        featureLevel);
   }
 }

@@ -73,7 +73,8 @@ public final class StatusReporter {
             .toList(),
         waitingPublishes,
         cluster.events.getDurableEvents(),
-        cluster.bucketProblem);
+        cluster.bucketProblem,
+        cluster.featureLevel.getLevel());
   }
 
   public TableStatus getTableStatus(Table table, List<Version> versions) {

@@ -2,6 +2,7 @@ package io.flipstore.server.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.witness.ServerWitness;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
@@ -33,11 +34,12 @@ import org.slf4j.LoggerFactory;
  * | magic | CRC32C | format version | revision | routing snapshot ... |
  * </pre>
  *
- * <p>The checksum covers all later bytes.
+ * <p>The checksum covers all later bytes. The format version grows with the routing's feature
+ * level, so that a release without that level refuses to start.
  */
 public final class RoutingStore {
   private static final int MAGIC = 0x46535254; // "FSRT"
-  private static final int FORMAT_VERSION = 1;
+  private static final int BASE_FORMAT_VERSION = 1;
   private static final int CHECKSUM_OFFSET = 4;
   private static final int VERSION_OFFSET = 8;
   private static final int REVISION_OFFSET = 12;
@@ -51,7 +53,7 @@ public final class RoutingStore {
    * lease override could serve a retired version, and pre-flip coordinator disks would pass the
    * start gate.
    */
-  record CriticalState(long epoch, List<CriticalVersion> versions) {}
+  record CriticalState(long epoch, int featureLevel, List<CriticalVersion> versions) {}
 
   record CriticalVersion(
       String table,
@@ -66,6 +68,8 @@ public final class RoutingStore {
    * @param isUnstored whether its critical state could not be written to disk
    */
   public record Position(long revision, List<Long> digests, boolean isUnstored) {}
+
+  private record StoredRouting(ServerWitness witness, int featureLevel) {}
 
   /** Replaces a file atomically and durably. */
   @FunctionalInterface
@@ -83,6 +87,7 @@ public final class RoutingStore {
   private final String serverId;
   private RoutingLog log = new RoutingLog(0);
   private long storedRevision;
+  private int featureLevel;
   private long storedAtNanos;
   private boolean isUnstored;
   private @Nullable CriticalState storedState;
@@ -94,13 +99,16 @@ public final class RoutingStore {
     this.writer = writer;
     this.clusterId = clusterId;
     this.serverId = serverId;
-    storedRevision = readNewestFile().revision();
+    StoredRouting stored = readNewestFile();
+    storedRevision = stored.witness().revision();
+    featureLevel = stored.featureLevel();
   }
 
   /**
    * Returns the routing after {@code updates}.
    *
-   * @throws IOException if it is from another cluster, or older than the stored routing
+   * @throws IOException if it is from another cluster, older than the stored routing, or of an
+   *     unsupported feature level
    */
   synchronized Routing applyUpdates(List<byte[]> updates, long nowNanos) throws IOException {
     for (byte[] update : updates) {
@@ -115,6 +123,13 @@ public final class RoutingStore {
           "Routing has cluster id '%s' and revision %d, expected '%s' and at least %d"
               .formatted(routing.clusterId(), routing.revision(), clusterId, storedRevision));
     }
+    int level = routing.fields().getValue(Routing.FEATURE_LEVEL);
+    if (level > FeatureLevels.MAX_LEVEL) {
+      log = new RoutingLog(0);
+      throw new IOException(
+          FeatureLevels.describeRefusal("This server", FeatureLevels.MAX_LEVEL, level));
+    }
+    featureLevel = level;
     if (routing.revision() > storedRevision) {
       storeIfDue(routing, nowNanos);
     }
@@ -133,13 +148,22 @@ public final class RoutingStore {
     return Math.max(storedRevision, getRevision());
   }
 
+  /**
+   * Returns the feature level of the newest routing that this process or an earlier one has seen.
+   */
+  public synchronized int getFeatureLevel() {
+    return featureLevel;
+  }
+
   public ServerWitness getRevisionWitness() {
     return createWitness(getHighestRevision(), new byte[0]);
   }
 
   /** Returns the newest routing that this process or an earlier one has seen. */
   public synchronized ServerWitness getWitness() throws IOException {
-    return getRevision() == 0 ? readNewestFile() : createWitness(getRevision(), getSnapshot());
+    return getRevision() == 0
+        ? readNewestFile().witness()
+        : createWitness(getRevision(), getSnapshot());
   }
 
   private void storeIfDue(Routing routing, long nowNanos) {
@@ -152,7 +176,7 @@ public final class RoutingStore {
     ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_OFFSET + snapshot.length);
     content
         .putInt(0, MAGIC)
-        .putInt(VERSION_OFFSET, FORMAT_VERSION)
+        .putInt(VERSION_OFFSET, BASE_FORMAT_VERSION + featureLevel)
         .putLong(REVISION_OFFSET, routing.revision())
         .put(SNAPSHOT_OFFSET, snapshot);
     content.putInt(CHECKSUM_OFFSET, computeChecksum(content.array()));
@@ -180,15 +204,16 @@ public final class RoutingStore {
     }
   }
 
-  private ServerWitness readNewestFile() throws IOException {
-    ServerWitness usual = readFile(file);
-    ServerWitness replacement = readFile(replacementFile);
-    return replacement.revision() > usual.revision() ? replacement : usual;
+  private StoredRouting readNewestFile() throws IOException {
+    StoredRouting usual = readFile(file);
+    StoredRouting replacement = readFile(replacementFile);
+    return replacement.witness().revision() > usual.witness().revision() ? replacement : usual;
   }
 
-  private ServerWitness readFile(Path path) throws IOException {
+  private StoredRouting readFile(Path path) throws IOException {
+    StoredRouting missing = new StoredRouting(createWitness(0, new byte[0]), 0);
     if (Files.notExists(path)) {
-      return createWitness(0, new byte[0]);
+      return missing;
     }
     byte[] bytes;
     try {
@@ -198,26 +223,35 @@ public final class RoutingStore {
         throw e;
       }
       ERRORS.warn("Ignoring " + path + ", which is damaged on disk", e);
-      return createWitness(0, new byte[0]);
+      return missing;
     }
     ByteBuffer content = ByteBuffer.wrap(bytes);
     if (bytes.length < SNAPSHOT_OFFSET
         || content.getInt(0) != MAGIC
         || content.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
       ERRORS.warn("Ignoring " + path + ": its header or checksum is invalid");
-      return createWitness(0, new byte[0]);
+      return missing;
     }
-    if (content.getInt(VERSION_OFFSET) != FORMAT_VERSION) {
+    int formatVersion = content.getInt(VERSION_OFFSET);
+    int level = formatVersion - BASE_FORMAT_VERSION;
+    if (level < 0 || level > FeatureLevels.MAX_LEVEL) {
       throw new IOException(
-          "%s has format version %d, expected %d"
-              .formatted(path, content.getInt(VERSION_OFFSET), FORMAT_VERSION));
+          "%s has format version %d, expected %d to %d. Run a release that supports the cluster's feature level"
+              .formatted(
+                  path,
+                  formatVersion,
+                  BASE_FORMAT_VERSION,
+                  BASE_FORMAT_VERSION + FeatureLevels.MAX_LEVEL));
     }
-    return createWitness(
-        content.getLong(REVISION_OFFSET), Arrays.copyOfRange(bytes, SNAPSHOT_OFFSET, bytes.length));
+    return new StoredRouting(
+        createWitness(
+            content.getLong(REVISION_OFFSET),
+            Arrays.copyOfRange(bytes, SNAPSHOT_OFFSET, bytes.length)),
+        level);
   }
 
   private ServerWitness createWitness(long revision, byte[] snapshot) {
-    return new ServerWitness(clusterId, serverId, revision, snapshot);
+    return new ServerWitness(clusterId, serverId, revision, snapshot, FeatureLevels.MAX_LEVEL);
   }
 
   private byte[] getSnapshot() {
@@ -237,7 +271,10 @@ public final class RoutingStore {
                 table.activeVersions()));
       }
     }
-    return new CriticalState(Routing.getEpoch(routing.revision()), versions);
+    return new CriticalState(
+        Routing.getEpoch(routing.revision()),
+        routing.fields().getValue(Routing.FEATURE_LEVEL),
+        versions);
   }
 
   private static int computeChecksum(byte[] bytes) {

@@ -1,7 +1,10 @@
 package io.flipstore.server.recovery;
 
+import io.flipstore.adminapi.FeatureLevels;
+import io.flipstore.adminapi.witness.ServerWitness;
 import io.flipstore.adminapi.witness.WitnessReader;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.wire.ProtocolException;
@@ -72,12 +75,20 @@ public final class LeaseOverrideClient {
 
     List<ServerInfo> servers = getServers();
     long revision = newestRouting.getRouting().revision();
+    int featureLevel = newestRouting.getRouting().fields().getValue(Routing.FEATURE_LEVEL);
     byte[] snapshot = newestRouting.getUpdatesSince(0).getFirst();
     List<Optional<String>> errors =
         callServers(
             servers.stream().map(ServerInfo::httpAddress).toList(),
             address -> {
-              boolean isCurrent = witnesses.readServer(address, TIMEOUT).revision() >= revision;
+              ServerWitness witness = witnesses.readServer(address, TIMEOUT);
+              // A server of release 0.4.0 would accept the routing without a check of its level.
+              if (witness.maxFeatureLevel() < featureLevel) {
+                throw new IOException(
+                    FeatureLevels.describeRefusal(
+                        "The server", witness.maxFeatureLevel(), featureLevel));
+              }
+              boolean isCurrent = witness.revision() >= revision;
               var request = new LeaseOverride(duration, reason, isCurrent ? new byte[0] : snapshot);
               client.sendRequest("POST", address, RecoveryRoutes.OVERRIDE_PATH, request, TIMEOUT);
             });

@@ -1,5 +1,6 @@
 package io.flipstore.server.recovery;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.witness.ServerWitness;
 import io.flipstore.protocol.Durations;
 import io.flipstore.runtime.auth.Principal;
@@ -39,6 +40,8 @@ public final class RecoveryRoutes {
     if (!exchange.authenticate().hasRight(Right.NODE)) {
       exchange.requireRight(Right.ADMIN);
     }
+    // A restore and an override both start here.
+    FeatureLevels.checkCaller(exchange, routingStore.getFeatureLevel());
     return exchange.findQueryParameter(ServerWitness.REVISION_ONLY_PARAMETER).isPresent()
         ? routingStore.getRevisionWitness()
         : routingStore.getWitness();

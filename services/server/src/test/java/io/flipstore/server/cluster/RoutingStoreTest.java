@@ -4,14 +4,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.TaggedFields;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.runtime.AtomicFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +92,39 @@ class RoutingStoreTest {
     List<byte[]> nextEpoch = createSnapshot("cluster", Routing.createRevision(1, 0));
     store.applyUpdates(nextEpoch, SECONDS.toNanos(61));
     assertThat(openStore().getWitness().routingSnapshot()).isEqualTo(nextEpoch.getFirst());
+  }
+
+  @Test
+  void storesFeatureLevelAtOnceInTheFormatVersion() throws IOException {
+    RoutingStore store = openStore();
+    store.applyUpdates(createSnapshotAtLevel(1, 0), 0);
+    assertThat(readFormatVersion()).isEqualTo(1);
+
+    store.applyUpdates(createSnapshotAtLevel(2, 1), 1);
+
+    assertThat(readFormatVersion()).isEqualTo(2);
+    assertThat(openStore().getFeatureLevel()).isOne();
+  }
+
+  @Test
+  void refusesRoutingOfAnUnsupportedFeatureLevel() throws IOException {
+    RoutingStore store = openStore();
+
+    assertThatThrownBy(
+            () -> store.applyUpdates(createSnapshotAtLevel(1, FeatureLevels.MAX_LEVEL + 1), 0))
+        .hasMessageContaining("supports feature levels up to");
+    assertThat(store.getHighestRevision()).isZero();
+  }
+
+  private int readFormatVersion() throws IOException {
+    return ByteBuffer.wrap(Files.readAllBytes(directory.resolve("routing.bin"))).getInt(8);
+  }
+
+  private static List<byte[]> createSnapshotAtLevel(long revision, int featureLevel) {
+    TaggedFields fields = TaggedFields.EMPTY.withValue(Routing.FEATURE_LEVEL, featureLevel);
+    RoutingLog log = new RoutingLog();
+    log.publish(new Routing("cluster", revision, Map.of(), Map.of(), Map.of(), fields));
+    return log.getUpdatesSince(0);
   }
 
   @Test

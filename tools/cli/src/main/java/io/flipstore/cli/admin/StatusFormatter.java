@@ -41,6 +41,8 @@ final class StatusFormatter {
     return Stream.of(
             "Cluster "
                 + status.clusterId()
+                + ", feature level "
+                + status.featureLevel()
                 + repairNote
                 + (status.bucketProblem() == null
                     ? ""

@@ -49,6 +49,7 @@ public final class CoordinatorApi {
   public static final String RESTORE_PATH = "/v1/restore";
   public static final String TABLES_PATH = "/v1/tables/";
   public static final String SERVERS_PATH = "/v1/servers/";
+  public static final String ZONES_PATH = "/v1/zones/";
 
   /**
    * Follows the path of a publish, dry run, stage or unstage request that has a condition. A leader

@@ -322,6 +322,11 @@ public final class CoordinatorClient {
     sendCommand(getServerPath(serverId) + "/decommission");
   }
 
+  /** Starts the removal of a zone, which {@link #getStatus} lists until it has finished. */
+  public void removeZone(String zone) {
+    sendCommand(CoordinatorApi.ZONES_PATH + Limits.checkName("zone", zone) + "/remove");
+  }
+
   /** States that the disk of a decommissioned server holds no more data. */
   public void markDiskErased(String serverId) {
     sendCommand(getServerPath(serverId) + "/disk-erased");

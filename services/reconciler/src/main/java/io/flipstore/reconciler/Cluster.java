@@ -83,7 +83,7 @@ public final class Cluster {
     nowMillis = termStartMillis;
     revision = Routing.createRevision(epoch, 0);
     revisionMillis = termStartMillis;
-    fleet = new Fleet(state.servers(), termStartMillis);
+    fleet = new Fleet(state.servers(), state.control().zoneStates(), termStartMillis);
     earlierLeases = new EarlierLeases(this, state.control());
     removedServers = new RemovedServers(this, state.control().removedServerIds());
     featureLevel = new FeatureLevel(this, state.control().featureLevel());
@@ -241,7 +241,8 @@ public final class Cluster {
                 removedServers.getIds(),
                 List.copyOf(buildDeletions),
                 historyGaps.uncheckedAfterRevision,
-                featureLevel.toRecord()));
+                featureLevel.toRecord(),
+                fleet.getInactiveZoneStates()));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler;
 
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.reconciler.state.ClusterState;
@@ -83,12 +84,26 @@ final class FleetRestorer {
               .formatted(omittedIds));
     }
     ControlRecord control = fleet == null ? ControlRecord.EMPTY : fleet.value().toControlRecord();
+    if (fleet == null || !routing.lacksSnapshot(fleet.revision())) {
+      control = control.withZoneStates(getZoneStates(routing));
+    }
     return new ClusterState(
         List.copyOf(records.values()),
         state.tables(),
         restored.placements(),
         List.of(),
         control.raiseFeatureLevel(routing.fields().getValue(Routing.FEATURE_LEVEL)));
+  }
+
+  private static Map<String, ZoneState> getZoneStates(Routing routing) {
+    Map<String, ZoneState> states = new TreeMap<>();
+    for (ServerInfo server : routing.servers().values()) {
+      String state = server.fields().getValue(ServerInfo.ZONE_STATE);
+      if (!state.isEmpty()) {
+        states.put(server.zone(), ZoneState.valueOf(state));
+      }
+    }
+    return states;
   }
 
   private static ServerRecord restoreMember(

@@ -23,6 +23,7 @@ import io.flipstore.reconciler.membership.FailureDetector;
 import io.flipstore.reconciler.membership.HeartbeatProcessor;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.ServerOperations;
+import io.flipstore.reconciler.membership.ZoneLifecycle;
 import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.placement.Rebalancer;
 import io.flipstore.reconciler.placement.Repairer;
@@ -79,6 +80,7 @@ public final class Reconciler {
   private final Repairer repairer;
   private final Rebalancer rebalancer;
   private final ServerOperations serverOperations;
+  private final ZoneLifecycle zones;
   private final VersionLedger ledger;
   private final Publisher publisher;
   private final Rollbacks rollbacks;
@@ -107,7 +109,6 @@ public final class Reconciler {
     cluster = new Cluster(clusterId, epoch, settings, clock, state);
     leases = new LeaseIssuer(cluster);
     failures = new FailureDetector(cluster);
-    heartbeats = new HeartbeatProcessor(cluster, failures);
     turns = new TurnScheduler(cluster);
     stragglers = new StragglerDetector(cluster, turns);
     tailBalancer = new TailBalancer(cluster);
@@ -115,6 +116,8 @@ public final class Reconciler {
     repairer = new Repairer(cluster, retainedFiles);
     rebalancer = new Rebalancer(cluster, retainedFiles);
     serverOperations = new ServerOperations(cluster, repairer);
+    zones = new ZoneLifecycle(cluster, serverOperations);
+    heartbeats = new HeartbeatProcessor(cluster, failures, zones);
     ledger = new VersionLedger(cluster);
     CapacityPlanner capacity = new CapacityPlanner(cluster, turns);
     progress = new SwapProgress(cluster, turns, capacity);
@@ -126,7 +129,7 @@ public final class Reconciler {
     joins = new DatasetJoins(cluster, ledger, retirement, progress);
     stagedBuilds = new StagedBuilds(cluster, capacity);
     retention = new Retention(cluster, publisher);
-    status = new StatusReporter(cluster, progress, retention);
+    status = new StatusReporter(cluster, progress, retention, zones);
     routing = new RoutingBuilder(cluster);
     routing.updateRouting();
   }
@@ -186,6 +189,7 @@ public final class Reconciler {
       serverOperations.updateDrainProgress();
       cluster.datasets.values().forEach(this::advanceSwap);
       cluster.updatePlacementRoles();
+      zones.advanceZones();
     }
     turns.scheduleTurns();
     progress.measureDownloads();
@@ -217,8 +221,13 @@ public final class Reconciler {
             cluster.placements.size(),
             isBusy || heartbeat.routingRevision() < cluster.revision);
     boolean usesTurns = server == null || turns.usesTurns(server.zone);
+    boolean isReleased = server != null && server.zone.isReleasingServers();
     return new HeartbeatResponse(
-        null, routingUpdates, leases.createLeases(heartbeat, usesTurns), usesTurns, delayMillis);
+        null,
+        routingUpdates,
+        isReleased ? List.of() : leases.createLeases(heartbeat, usesTurns),
+        usesTurns,
+        delayMillis);
   }
 
   /** Returns the durable state; the same object for as long as it is unchanged. */
@@ -425,6 +434,12 @@ public final class Reconciler {
   public void decommissionServer(String id) {
     cluster.readClock();
     serverOperations.decommissionServer(id);
+  }
+
+  /** Moves a zone's clients to other zones, and then decommissions its servers. */
+  public void removeZone(String name) {
+    cluster.readClock();
+    zones.removeZone(name);
   }
 
   /** Stops counting a decommissioned server as pending in purges. */

@@ -136,13 +136,17 @@ final class RoutingBuilder {
     // A draining server stays in rotation for as long as its zone depends on it.
     ServerState state =
         switch (server.getHealth()) {
-          case SERVING, DRAINING -> ServerState.SERVING;
+          case SERVING, DRAINING ->
+              server.zone.isActive() ? ServerState.SERVING : ServerState.DRAINING;
           case DRAINED, STOPPING -> ServerState.DRAINING;
           case UNAVAILABLE, LOST -> ServerState.UNAVAILABLE;
         };
     ServerRecord record = server.getRecord();
     TaggedFields fields =
         record.capabilities().acceptsDatagrams() ? DATAGRAM_FIELDS : TaggedFields.EMPTY;
+    if (!server.zone.isActive()) {
+      fields = fields.withValue(ServerInfo.ZONE_STATE, server.zone.getState().name());
+    }
     return new ServerInfo(
         record.number(),
         record.id(),

@@ -25,6 +25,7 @@ import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.WorstLatency;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.adminapi.status.ZoneProgress;
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.adminapi.status.ZoneStatus;
 import io.flipstore.coordinator.console.ConsoleRoutes;
 import io.flipstore.coordinator.latency.LatencyStore;
@@ -257,7 +258,9 @@ class ConsoleTest {
                     333 - awaitedServerCount,
                     awaitedServerCount,
                     0,
-                    0))
+                    0,
+                    ZoneState.ACTIVE,
+                    null))
             .toList(),
         tableNames.stream().map(this::createTable).toList(),
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),

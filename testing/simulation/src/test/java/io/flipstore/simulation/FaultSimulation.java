@@ -46,19 +46,30 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
    */
   static final long FIRST_COMMAND_SEED = 3_000_000;
 
+  /**
+   * Seeds from this one up to the command seeds add and remove zones. Some of them also have a
+   * dataset, fleet splits or the commands.
+   */
+  static final long FIRST_ZONE_SEED = 2_500_000;
+
   /** Returns the first violation of an {@link Invariant} under {@code seed}, if there is one. */
   @Override
   public Optional<String> apply(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try {
-      boolean hasCommands = seed >= FIRST_COMMAND_SEED && seed < FIRST_SPLIT_SEED;
+      boolean hasZoneChanges = seed >= FIRST_ZONE_SEED && seed < FIRST_COMMAND_SEED;
+      boolean hasCommands =
+          (seed >= FIRST_COMMAND_SEED && seed < FIRST_SPLIT_SEED)
+              || (hasZoneChanges && seed % 3 == 0);
       runScenario(
           cluster,
           (seed >= FIRST_DATASET_SEED && (seed < FIRST_RELEASED_BUCKET_SEED || seed % 4 < 2))
               || (hasCommands && seed % 4 < 2),
           seed >= FIRST_PATCH_SEED,
-          seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED,
-          hasCommands);
+          (seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED)
+              || (hasZoneChanges && seed % 3 == 1),
+          hasCommands,
+          hasZoneChanges);
       return Optional.empty();
     } catch (AssertionError violation) {
       return Optional.of(
@@ -93,7 +104,8 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
       boolean hasDataset,
       boolean hasPatches,
       boolean hasFleetSplits,
-      boolean hasCommands) {
+      boolean hasCommands,
+      boolean hasZoneChanges) {
     InvariantChecker checker = new InvariantChecker(cluster);
     List<String> zones =
         List.of("a", "b", "c").subList(0, Math.min(3, cluster.random.nextInt(1, 6)));
@@ -104,13 +116,14 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     cluster.addServers(zones, cluster.random.nextInt(1, 5));
     boolean hasFaults = cluster.random.nextInt(8) != 0;
     List<SimulatedClient> clients =
-        zones.stream()
-            .flatMap(zone -> {
-              Map<String, SimulatedClient.VersionOrder> orders = new HashMap<>();
-              return tables.stream()
-                  .map(table -> new SimulatedClient(cluster, checker, zone, table, orders));
-            })
-            .toList();
+        (hasZoneChanges ? ZoneOperator.ZONES : zones)
+            .stream()
+                .flatMap(zone -> {
+                  Map<String, SimulatedClient.VersionOrder> orders = new HashMap<>();
+                  return tables.stream()
+                      .map(table -> new SimulatedClient(cluster, checker, zone, table, orders));
+                })
+                .toList();
     for (SimulatedClient client : clients) {
       client.expectsLocalAnswers = !hasFaults;
       cluster.scheduler.scheduleRepeatedly(
@@ -123,6 +136,10 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
       new DatasetOperator(cluster, operator).addOperations(hasFaults);
     } else if (hasPatches) {
       new PatchOperator(cluster, operator, tables).addOperations();
+    }
+    ZoneOperator zoneOperator = new ZoneOperator(cluster, checker, FAULT_PERIOD_MILLIS);
+    if (hasZoneChanges) {
+      operator.addOperations(zoneOperator.createOperations(hasFaults));
     }
     Set<BuildId> badBuilds = Set.of();
     if (hasCommands) {
@@ -152,6 +169,9 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     }
     cluster.scheduler.runFor(FAULT_PERIOD_MILLIS + 15_000 - cluster.getNowMillis());
 
+    if (hasZoneChanges) {
+      zoneOperator.removeLostActiveZones();
+    }
     // Operators and faults together may have removed every server of a zone.
     cluster
         .getReconciler()
@@ -176,6 +196,9 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
       if (version.outcome() != SwapOutcome.LIVE) {
         throw Invariant.LIVENESS.createViolation("a publish after the faults ended as " + version);
       }
+    }
+    if (hasZoneChanges) {
+      zoneOperator.waitUntilAllZonesAreActive();
     }
     waitForRecovery(
         cluster,

@@ -39,6 +39,11 @@ class FaultSimulationTest {
   }
 
   @Test
+  void keepsEveryInvariantWhileZonesJoinAndLeave() {
+    assertNoViolation(FaultSimulation.FIRST_ZONE_SEED, 500);
+  }
+
+  @Test
   void keepsEveryInvariantWithTheBucketOfAnEarlierRelease() {
     assertNoViolation(FaultSimulation.FIRST_RELEASED_BUCKET_SEED, 500);
   }
@@ -161,7 +166,8 @@ class FaultSimulationTest {
     SimulatedCluster cluster = FaultSimulation.createCluster(seed);
     List<Routing> routings = new ArrayList<>();
     cluster.commitListeners.add(routings::add);
-    FaultSimulation.runScenario(cluster, seed % 2 == 0, seed % 3 == 0, false, seed % 5 == 0);
+    FaultSimulation.runScenario(
+        cluster, seed % 2 == 0, seed % 3 == 0, false, seed % 5 == 0, seed % 7 == 0);
     return routings;
   }
 }

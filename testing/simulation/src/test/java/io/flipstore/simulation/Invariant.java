@@ -24,6 +24,10 @@ enum Invariant {
   CANARY_JUDGED,
   /** A saved version is rolled back only if it is bad or out of time, or else is retried. */
   SAVED_VERSION_KEPT,
+  /** A zone becomes active only with its files, never fills again, and leaves without leases. */
+  ZONE_LIFE_CYCLE,
+  /** Only a restore can lose a raise of the feature level, and no older server gets a lease. */
+  FEATURE_LEVEL,
   /** At most one process holds a server identity. */
   UNIQUE_IDENTITY,
   /** Once faults stop, pending swaps finish, replicas are restored and new publishes go live. */

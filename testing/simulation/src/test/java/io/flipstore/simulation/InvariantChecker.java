@@ -38,12 +38,17 @@ final class InvariantChecker {
   InvariantChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
     cluster.commitListeners.add(this::checkCommit);
+    cluster.commitListeners.add(new MembershipInvariantChecker(cluster, this)::checkCommit);
     cluster.scheduler.scheduleRepeatedly(() -> 1_000, this::checkIdentities);
   }
 
   /** Notes that the leader cannot know the state of {@code zone} until after {@code endMillis}. */
   void recordUncertainty(String zone, long endMillis) {
     uncertaintyEndMillisByZone.merge(zone, endMillis + DETECTION_MILLIS, Math::max);
+  }
+
+  boolean isUncertain(String zone) {
+    return cluster.getNowMillis() < uncertaintyEndMillisByZone.getOrDefault(zone, 0L);
   }
 
   void checkAnswer(SimulatedServer server, String table, VersionRouting version, int partition) {
@@ -153,7 +158,7 @@ final class InvariantChecker {
             ? flip.version()
             : before.activeVersions().getOrDefault(flip.zone(), flip.version());
     if (firstMillis == null) {
-      if (cluster.getNowMillis() < uncertaintyEndMillisByZone.getOrDefault(flip.zone(), 0L)
+      if (isUncertain(flip.zone())
           || isCovered(
               next,
               flip.table(),
@@ -247,7 +252,8 @@ final class InvariantChecker {
   private void checkZoneCoverage(
       String zone, TableRouting before, TableRouting after, Routing next) {
     VersionRouting previous = before.findVersion(before.activeVersions().get(zone));
-    if (cluster.getNowMillis() < uncertaintyEndMillisByZone.getOrDefault(zone, 0L)
+    if (isUncertain(zone)
+        || cluster.committedState.control().zoneStates().containsKey(zone)
         || !wasCovered(before.name(), previous, zone)) {
       return;
     }

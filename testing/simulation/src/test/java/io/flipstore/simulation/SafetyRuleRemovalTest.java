@@ -25,12 +25,14 @@ class SafetyRuleRemovalTest {
     DO_NOTHING,
     RETURN_TRUE,
     RETURN_FALSE,
+    RETURN_NULL,
     RETURN_ONE_DAY,
     RETURN_FIRST_ARGUMENT;
 
     void writeCode(CodeBuilder code) {
       switch (this) {
         case DO_NOTHING -> code.return_();
+        case RETURN_NULL -> code.aconst_null().areturn();
         case RETURN_TRUE -> code.iconst_1().ireturn();
         case RETURN_FALSE -> code.iconst_0().ireturn();
         case RETURN_ONE_DAY -> code.loadConstant(86_400_000L).lreturn();
@@ -153,6 +155,24 @@ class SafetyRuleRemovalTest {
             "isVerified",
             Body.RETURN_TRUE,
             Invariant.DEFAULT_TARGET_WAS_LIVE),
+        new Removal(
+            "reconciler.membership.ZoneLifecycle",
+            "findMissingData",
+            Body.RETURN_NULL,
+            Invariant.ZONE_LIFE_CYCLE,
+            FaultSimulation.FIRST_ZONE_SEED),
+        new Removal(
+            "reconciler.membership.ZoneLifecycle",
+            "findUnreleasedServer",
+            Body.RETURN_NULL,
+            Invariant.ZONE_LIFE_CYCLE,
+            FaultSimulation.FIRST_ZONE_SEED),
+        new Removal(
+            "reconciler.membership.HeartbeatProcessor",
+            "supportsFeatureLevel",
+            Body.RETURN_TRUE,
+            Invariant.FEATURE_LEVEL,
+            FaultSimulation.FIRST_ZONE_SEED),
         // These rules live in code that does I/O, so they are removed from the simulation's models.
         new Removal(
             "simulation.SimulatedCommand",

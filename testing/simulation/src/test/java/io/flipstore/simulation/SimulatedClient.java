@@ -2,6 +2,7 @@ package io.flipstore.simulation;
 
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Routing;
@@ -151,6 +152,7 @@ final class SimulatedClient {
     checker.checkAnswer(server, table, version, partition);
     if (expectsLocalAnswers
         && !server.zone.equals(zone)
+        && MembershipInvariantChecker.getZoneStates(routing).get(zone) == ZoneState.ACTIVE
         && !isAwaitingRollbackFile(version, partition)) {
       throw Invariant.P4_ZONE_COVERAGE.createViolation(
           "a lookup in version "

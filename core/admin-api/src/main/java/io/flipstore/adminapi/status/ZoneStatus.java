@@ -1,5 +1,6 @@
 package io.flipstore.adminapi.status;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     provisional
  * @param transferGroup the replica group whose turn it is to transfer
  * @param missingCopyCount how many of the {@code swap.groups_per_zone} copies of some table are
- *     assigned to no servers
+ *     assigned to no servers of an active zone
+ * @param waitReason what a zone that is not active waits for
  */
 public record ZoneStatus(
     String name,
@@ -20,4 +22,10 @@ public record ZoneStatus(
     int liveServerCount,
     int awaitedServerCount,
     @Nullable Integer transferGroup,
-    int missingCopyCount) {}
+    int missingCopyCount,
+    ZoneState state,
+    @Nullable String waitReason) {
+  public ZoneStatus {
+    state = Objects.requireNonNullElse(state, ZoneState.ACTIVE); // Release 0.4.0 omits it.
+  }
+}

@@ -27,6 +27,9 @@ public record ServerInfo(
   public static final TaggedField<Boolean> HAS_PREDECESSOR =
       new TaggedField<>(13, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
 
+  /** The name of its zone's state, unless the zone is active. Only a restore reads it. */
+  public static final TaggedField<String> ZONE_STATE = TaggedField.ofString(30);
+
   /** Whether it answers datagrams at {@code lookupAddress}. */
   public static final TaggedField<Boolean> ACCEPTS_DATAGRAMS =
       new TaggedField<>(20, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);

@@ -59,6 +59,7 @@ final class AdminRoutes {
     addServerCommand(router, "decommission", Reconciler::decommissionServer);
     addServerCommand(router, "disk-erased", Reconciler::markDiskErased);
     addServerCommand(router, "previous-disks-erased", Reconciler::markPreviousDisksErased);
+    router.addRoute("POST", CoordinatorApi.ZONES_PATH + "{zone}/remove", this::removeZone);
     router.addRoute("POST", getTableRoute("policy"), this::updatePolicy);
     router.addRoute("POST", getTableRoute("purge"), this::purgeTable);
     router.addRoute("POST", getTableRoute("purge-bucket"), this::purgeBucket);
@@ -121,6 +122,19 @@ final class AdminRoutes {
         exchange,
         Change.createForNode("drain", String.join(",", ids), Map.of()),
         (reconciler, _) -> reconciler.drainServers(ids));
+  }
+
+  private Object removeZone(Exchange exchange) throws Exception {
+    String zone = Limits.checkName("zone", exchange.getPathParameter("zone"));
+    Object result =
+        runCommand(
+            exchange, Change.createForNode("zone-remove", zone, Map.of()), Reconciler::removeZone);
+    leader
+        .requireTerm()
+        .recorder()
+        .confirmServers(
+            "The removal of zone '%s' has started".formatted(zone) + LeaderAccess.NOT_RECORDED);
+    return result;
   }
 
   private Object runServerCommand(

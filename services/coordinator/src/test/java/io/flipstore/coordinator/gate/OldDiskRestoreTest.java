@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,7 +81,8 @@ class OldDiskRestoreTest {
             List.of(),
             List.of(),
             OLD_REVISION,
-            FeatureLevelRecord.INITIAL);
+            FeatureLevelRecord.INITIAL,
+            Map.of());
     engine.installImage(
         engine.createImage(
             new ClusterState(List.of(), List.of(), List.of(), List.of(), control),

@@ -150,7 +150,8 @@ class ZooKeeperStateStoreTest {
     try (ZooKeeper session =
         new ZooKeeper("127.0.0.1:" + (ports.getFirstPort() + 1), 10_000, _ -> {})) {
       session.addAuthInfo("digest", ZooKeeperProperties.SUPERUSER_CREDENTIALS.getBytes(UTF_8));
-      session.setData(StateCodec.ROOT_PATH, Json.toBytes(new StateHeader(1, CLUSTER_ID, 0, null)), -1);
+      session.setData(
+          StateCodec.ROOT_PATH, Json.toBytes(new StateHeader(1, CLUSTER_ID, 0, null)), -1);
       session.create(
           "/flipstore/placement-table-0000000000000000",
           StateCodec.encodeDocument(state.placements().getFirst()),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.protocol.IntList;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.ServerRecord;
@@ -31,13 +32,15 @@ public final class Fleet {
   private @Nullable List<ServerRecord> cachedRecords;
   private long lastJoinMillis = Timing.DISTANT_PAST;
 
-  public Fleet(List<ServerRecord> storedRecords, long nowMillis) {
+  public Fleet(
+      List<ServerRecord> storedRecords, Map<String, ZoneState> zoneStates, long nowMillis) {
     for (ServerRecord record : storedRecords) {
       storeRecord(record);
       if (record.membership() != Membership.DECOMMISSIONED) {
         addServer(record, Liveness.UNRESPONSIVE, nowMillis);
       }
     }
+    zones.values().forEach(zone -> zone.state = zoneStates.getOrDefault(zone.name, zone.state));
     cachedRecords = storedRecords;
   }
 
@@ -48,6 +51,23 @@ public final class Fleet {
   /** Returns the zones that have servers, in name order. */
   public Collection<Zone> getZones() {
     return zones.values();
+  }
+
+  /** Returns the zones that gate publishes and answer lookups, in name order. */
+  public List<Zone> getActiveZones() {
+    return zones.values().stream().filter(Zone::isActive).toList();
+  }
+
+  public Map<String, ZoneState> getInactiveZoneStates() {
+    Map<String, ZoneState> states = new TreeMap<>();
+    zones.values().stream()
+        .filter(zone -> !zone.isActive())
+        .forEach(zone -> states.put(zone.name, zone.state));
+    return states;
+  }
+
+  @Nullable Zone findZone(String name) {
+    return zones.get(name);
   }
 
   public Set<String> getZoneNames() {

@@ -5,6 +5,7 @@ import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.Cluster;
@@ -25,8 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class HeartbeatProcessor {
   private final Cluster cluster;
   private final FailureDetector failures;
+  private final ZoneLifecycle zones;
 
-  public HeartbeatProcessor(Cluster cluster, FailureDetector failures) {
+  public HeartbeatProcessor(Cluster cluster, FailureDetector failures, ZoneLifecycle zones) {
+    this.zones = zones;
     this.failures = failures;
     this.cluster = cluster;
   }
@@ -43,12 +46,17 @@ public final class HeartbeatProcessor {
           .formatted(identity.id(), heartbeat.highestRevision(), cluster.revision);
     }
     int maxFeatureLevel = heartbeat.process().maxFeatureLevel();
-    if (maxFeatureLevel < cluster.featureLevel.getLevel()) {
+    if (!supportsFeatureLevel(maxFeatureLevel)) {
       return FeatureLevels.describeRefusal(
           "Server '" + identity.id() + "'", maxFeatureLevel, cluster.featureLevel.getLevel());
     }
     Server server = cluster.fleet.findServer(identity.id());
     if (server == null) {
+      Zone zone = cluster.fleet.findZone(identity.zone());
+      if (zone != null && zone.state == ZoneState.LEAVING) {
+        return "Server '%s' cannot join zone '%s', which is being removed"
+            .formatted(identity.id(), zone.name);
+      }
       ServerRecord removed = cluster.fleet.findDecommissionedRecord(identity.id());
       return removed != null && isSameDirectory(removed, heartbeat)
           ? "Server '%s' was decommissioned; start it with an empty data directory to add it again"
@@ -86,7 +94,9 @@ public final class HeartbeatProcessor {
       cluster.historyGaps.recordRevision(heartbeat.highestRevision());
       server.setIdentity(heartbeat.identity());
       server.fencedIncarnation = null;
-      if (heartbeat.versions().isEmpty() && !server.allocations.getAll().isEmpty()) {
+      if (server.zone.isActive()
+          && heartbeat.versions().isEmpty()
+          && !server.allocations.getAll().isEmpty()) {
         cluster
             .datasets
             .values()
@@ -147,6 +157,10 @@ public final class HeartbeatProcessor {
     }
   }
 
+  private boolean supportsFeatureLevel(int maxFeatureLevel) {
+    return maxFeatureLevel >= cluster.featureLevel.getLevel();
+  }
+
   /** Notes when a decommissioned server reports no lease, or a new process has its address. */
   private void checkRemovedServer(Heartbeat heartbeat) {
     ServerIdentity identity = heartbeat.identity();
@@ -202,6 +216,7 @@ public final class HeartbeatProcessor {
   private Server getOrRegisterServer(ServerIdentity identity) {
     Server server = cluster.fleet.findServer(identity.id());
     if (server == null) {
+      boolean isNewZone = cluster.fleet.findZone(identity.zone()) == null;
       server =
           cluster.fleet.registerServer(
               identity, cluster.settings.groupsPerZone(), cluster.nowMillis);
@@ -211,6 +226,9 @@ public final class HeartbeatProcessor {
           !cluster.placements.isEmpty()
               || cluster.tables.values().stream().anyMatch(table -> table.getHighestVersion() > 0));
       cluster.events.addInfo("Server %s joined %s", server.id, server.group);
+      if (isNewZone) {
+        zones.addZone(server.zone);
+      }
     }
     return server;
   }

@@ -60,10 +60,11 @@ public final class ServerOperations {
         && !assignments.stream().allMatch(assignment -> isServedByOther(assignment, leaving))) {
       throw new AdminException(
           AdminException.Code.REJECTED,
-          "Draining %s '%s' would leave partitions without a replica in zone '%s': no other server of the group has disk space for them, and no other group serves them all"
+          "Draining %s '%s' would leave partitions without a replica in zone '%s': no other server of the group has disk space for them, and no other group serves them all. To remove the whole zone, run 'flipstore zone remove %s'"
               .formatted(
                   servers.size() == 1 ? "server" : "servers",
                   servers.stream().map(server -> server.id).collect(Collectors.joining("', '")),
+                  first.zone.name,
                   first.zone.name));
     }
   }
@@ -86,10 +87,7 @@ public final class ServerOperations {
       return;
     }
     Server server = cluster.fleet.getServer(id);
-    boolean isUnresponsive =
-        server.getRecord().availability() != ServerRecord.Availability.AVAILABLE
-            || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
-    if (!server.isDrained() && !isUnresponsive) {
+    if (!server.isDrained() && !isUnresponsive(server)) {
       throw new AdminException(
           AdminException.Code.REJECTED,
           "Server '%s' is still serving; run 'flipstore drain %s --wait' first".formatted(id, id));
@@ -102,7 +100,18 @@ public final class ServerOperations {
           "Server '%s' is running but receives no heartbeat responses or has an expired certificate, so it would keep its leases; stop it first"
               .formatted(id));
     }
-    if (cluster.removedServers.getIds().contains(id)) {
+    removeServer(server);
+  }
+
+  private boolean isUnresponsive(Server server) {
+    return server.getRecord().availability() != ServerRecord.Availability.AVAILABLE
+        || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
+  }
+
+  /** Decommissions {@code server} without a check. */
+  void removeServer(Server server) {
+    boolean isUnresponsive = isUnresponsive(server);
+    if (cluster.removedServers.getIds().contains(server.id)) {
       server.recordPredecessor();
     }
     if (isUnresponsive || mayHavePartitions(server)) {
@@ -110,7 +119,7 @@ public final class ServerOperations {
     }
     List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
     cluster.fleet.removeServer(server, getTablesOnDisk(isUnresponsive ? null : server.heartbeat));
-    cluster.events.addInfo("Server %s was decommissioned", id);
+    cluster.events.addInfo("Server %s was decommissioned", server.id);
   }
 
   /** Advances the drains that operators requested, and those that restore a missing group. */

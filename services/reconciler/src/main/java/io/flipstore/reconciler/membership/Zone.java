@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.membership;
 
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.reconciler.Timing;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 /** The servers of one zone. */
 public final class Zone {
   public final String name;
+
+  ZoneState state = ZoneState.ACTIVE;
+
+  /** When this leader set or loaded {@link #state}. */
+  long stateChangeMillis;
+
+  /** The routing revision from which this leader grants a leaving zone no leases, or 0. */
+  long releaseRevision;
+
+  long releaseStartMillis;
 
   /** When a server of the zone last reported more downloaded bytes. */
   public long lastDownloadMillis = Timing.DISTANT_PAST;
@@ -53,11 +64,24 @@ public final class Zone {
 
   Zone(String name, long nowMillis) {
     this.name = name;
-
+    stateChangeMillis = nowMillis;
     lastUnreachableMillis = nowMillis;
     lastHeartbeatMillis = nowMillis;
     lastUnresponsiveMillis = nowMillis;
     turnChangeMillis = nowMillis;
+  }
+
+  public ZoneState getState() {
+    return state;
+  }
+
+  public boolean isActive() {
+    return state == ZoneState.ACTIVE;
+  }
+
+  /** Returns whether its servers are giving up their leases and files. */
+  public boolean isReleasingServers() {
+    return releaseRevision != 0;
   }
 
   public List<Server> getServers() {

@@ -39,7 +39,8 @@ public final class CapacityPlanner {
   }
 
   /**
-   * Plans a copy of each build for every group, evicting as few retained versions as that needs.
+   * Plans a copy of each build for every group of the active zones, evicting as few retained
+   * versions as that needs. The {@link Rebalancer} places those of a filling zone.
    *
    * @param builds by table name
    * @param keptBuilds the builds that the request needs, whose disk space never counts as free
@@ -92,7 +93,7 @@ public final class CapacityPlanner {
   /** Returns the time that the slowest zone needs, given the time that each server needs. */
   public long estimateTransferMillis(ToLongFunction<Server> serverMillis) {
     long slowestMillis = 0;
-    for (Zone zone : cluster.fleet.getZones()) {
+    for (Zone zone : cluster.fleet.getActiveZones()) {
       LongSummaryStatistics groupMillis =
           zone.getGroups().stream()
               .mapToLong(group ->
@@ -116,7 +117,7 @@ public final class CapacityPlanner {
 
   /** Returns the time from the end of the downloads until an idle table's old version retires. */
   public long estimateFlipMillis() {
-    return (cluster.fleet.getZones().size() + 1) * cluster.getRoundTripMillis()
+    return (cluster.fleet.getActiveZones().size() + 1) * cluster.getRoundTripMillis()
         + cluster.settings.drainTime().toMillis();
   }
 
@@ -189,7 +190,7 @@ public final class CapacityPlanner {
     Placement predecessor =
         PlacementPlanner.findPredecessor(placement, cluster.placements.values());
     List<ReplicaGroup> fullGroups = new ArrayList<>();
-    for (Zone zone : cluster.fleet.getZones()) {
+    for (Zone zone : cluster.fleet.getActiveZones()) {
       for (ReplicaGroup group : zone.getGroups()) {
         if (!placement.hasCopy(group) && !group.getPlacementTargets().isEmpty()) {
           List<Server> owners =

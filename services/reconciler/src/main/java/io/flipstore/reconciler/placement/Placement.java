@@ -109,7 +109,7 @@ public final class Placement {
     return allocationsByServer.get(server);
   }
 
-  boolean hasCopy(ReplicaGroup group) {
+  public boolean hasCopy(ReplicaGroup group) {
     return copies.containsKey(group);
   }
 

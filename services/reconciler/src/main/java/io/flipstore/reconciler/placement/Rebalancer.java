@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.placement;
 
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.ReplicaGroup;
@@ -42,7 +43,7 @@ public final class Rebalancer {
     for (Zone zone : cluster.fleet.getZones()) {
       for (ReplicaGroup group : zone.getGroups()) {
         List<Server> servers = group.getPlacementTargets();
-        if (zone.isReachable && !servers.isEmpty()) {
+        if (zone.isReachable && zone.getState() != ZoneState.LEAVING && !servers.isEmpty()) {
           addMissingCopies(group);
           if (!zone.isUnstable && servers.stream().allMatch(this::allowsRebalancing)) {
             balanceLoads(group, servers);

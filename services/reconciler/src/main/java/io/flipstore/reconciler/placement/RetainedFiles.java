@@ -88,6 +88,14 @@ public final class RetainedFiles {
           .filter(server -> server.allocations.getPendingBytes() > 0)
           .forEach(server -> requestSpace(server, 0));
     }
+    // A zone that is not active gives up only its own copies, so that the others can roll back.
+    for (Server server : requestingServers) {
+      if (!server.zone.isActive()) {
+        streamRetainedAllocations(server)
+            .toList()
+            .forEach(allocation -> allocation.placement.removeCopy(server.group));
+      }
+    }
     requestingServers.stream()
         .flatMap(RetainedFiles::streamRetainedAllocations)
         .flatMap(allocation ->

@@ -46,7 +46,10 @@ public final class TailBalancer {
       return;
     }
     lastRunMillis = cluster.nowMillis;
-    List<Server> servers = cluster.fleet.getServers().stream().filter(Server::isEligible).toList();
+    List<Server> servers =
+        cluster.fleet.getServers().stream()
+            .filter(server -> server.isEligible() && server.zone.isActive())
+            .toList();
     if (servers.stream().noneMatch(TailBalancer::canGiveWork)) {
       return;
     }

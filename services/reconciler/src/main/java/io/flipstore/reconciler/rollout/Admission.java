@@ -175,7 +175,8 @@ final class Admission {
   private @Nullable String findFleetWait() {
     if (!cluster.isSoftStateRebuilt
         || cluster.fleet.getServers().stream()
-            .noneMatch(server -> server.isEligible() && server.zone.isReachable)) {
+            .noneMatch(server ->
+                server.isEligible() && server.zone.isReachable && server.zone.isActive())) {
       return "waiting for servers to report to the coordinator";
     }
     return cluster.fleet.isSettled(cluster.nowMillis, cluster.settings.settleTime())

@@ -81,7 +81,7 @@ public final class Announcements {
   }
 
   /** The routing of stale servers may lack the new ones, which then do not count against them. */
-  static List<Server> listCountedServers(Cluster cluster, Predicate<Server> isStale) {
+  public static List<Server> listCountedServers(Cluster cluster, Predicate<Server> isStale) {
     return cluster.fleet.getServers().stream()
         .filter(isStale.or(server -> !server.getRecord().isNew()))
         .toList();

@@ -45,7 +45,7 @@ public final class Coverage {
   }
 
   /** Returns whether each partition has a verified file on a serving server of any zone. */
-  static boolean hasEveryPartition(Placement placement, Collection<Zone> zones) {
+  public static boolean hasEveryPartition(Placement placement, Collection<Zone> zones) {
     BitSet missing = new BitSet();
     missing.set(0, placement.getPartitionCount());
     for (Zone zone : zones) {

@@ -231,6 +231,11 @@ public final class DatasetVersion {
     return announcedRevision != 0 && !isDeliverable;
   }
 
+  /** Returns whether the swap waits only for most servers of a zone to learn of its last flip. */
+  public boolean isAwaitingZoneMajority() {
+    return isAwaitingZoneMajority;
+  }
+
   /** Returns the {@link SwapPhase} of a pending version. */
   public String getPhase() {
     if (phase != null) {
@@ -273,12 +278,7 @@ public final class DatasetVersion {
     return tableVersions.stream().anyMatch(version -> version.table.isActiveIn(version, zone));
   }
 
-  /** Returns false for a zone that was added after the version had flipped. */
-  boolean wasActivatedIn(Zone zone) {
-    return activatedAtMillis.containsKey(zone.name);
-  }
-
-  /** Returns whether {@code zone} is known to have joined after the commit. */
+  /** Returns whether {@code zone} is known to have become active after the commit. */
   boolean hasJoinedSinceCommit(Zone zone) {
     return !zonesAtCommit.isEmpty() && !zonesAtCommit.contains(zone.name);
   }
@@ -298,8 +298,8 @@ public final class DatasetVersion {
     }
   }
 
-  void markPublished(long epochMillis, Set<String> zoneNames) {
-    zonesAtCommit = List.copyOf(zoneNames);
+  void markPublished(long epochMillis, List<Zone> activeZones) {
+    zonesAtCommit = activeZones.stream().map(zone -> zone.name).toList();
     applyTransition(VersionTransition.COMMIT);
     publishedAtMillis = epochMillis;
   }

@@ -53,17 +53,17 @@ public final class DownloadPhase {
         !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
     if (mayWaitForCopies
         && (isFlipPremature(version)
-            || getEstablishedZones(version)
+            || getGatingZones()
                 .anyMatch(zone ->
                     Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing)))) {
       return;
     }
     List<Zone> coveredZones =
-        getReachableZones().filter(zone -> rollout.isCovered(version, zone)).toList();
+        getGatingZones().filter(zone -> rollout.isCovered(version, zone)).toList();
     boolean isLate = remainingMillis <= cluster.timing.rollbackMarginMillis;
     if (!coveredZones.isEmpty()
         && ((version.isRollback() && (coveredZones.size() >= MIN_ROLLBACK_ZONE_COUNT || isLate))
-            || getEstablishedZones(version)
+            || getGatingZones()
                 // Admission did not plan for a later zone, so it is no reason for a rollback.
                 .filter(zone -> !isLate || !version.hasJoinedSinceCommit(zone))
                 .noneMatch(zone -> isBlocking(zone, version, isLate)))) {
@@ -183,6 +183,7 @@ public final class DownloadPhase {
     } else if (remainingMillis <= cluster.timing.flipMarginMillis) {
       // Without leases on the live version, a partly covered successor is all that can be served.
       cluster.fleet.getZones().stream()
+          .filter(zone -> zone.isActive() || getGatingZones().findAny().isEmpty())
           .filter(zone -> mustLeaveVersion(zone, live))
           .max(
               Comparator.comparingInt(zone ->
@@ -232,17 +233,7 @@ public final class DownloadPhase {
     return cause + " (" + progress.describeWait(version) + ")";
   }
 
-  /** Returns the reachable zones, except new ones that are still downloading their first copy. */
-  private Stream<Zone> getEstablishedZones(DatasetVersion version) {
-    return getReachableZones()
-        .filter(zone ->
-            version.getDataset().getActiveVersions(zone).stream()
-                .allMatch(current ->
-                    current.datasetVersion.wasActivatedIn(zone)
-                        || new Coverage(cluster, current, zone).isComplete()));
-  }
-
-  private Stream<Zone> getReachableZones() {
-    return cluster.fleet.getZones().stream().filter(zone -> zone.isReachable);
+  private Stream<Zone> getGatingZones() {
+    return cluster.fleet.getActiveZones().stream().filter(zone -> zone.isReachable);
   }
 }

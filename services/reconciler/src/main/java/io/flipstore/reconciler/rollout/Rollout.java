@@ -54,6 +54,8 @@ public final class Rollout {
             && cluster.nowMillis
                     - Math.max(version.getDataset().lastFlipMillis, version.firstCoverageMillis)
                 >= ROLLBACK_HEARTBEAT_COUNT * cluster.settings.heartbeatInterval().toMillis();
+    List<Zone> gatingZones =
+        cluster.fleet.getActiveZones().stream().filter(zone -> zone.isReachable).toList();
     for (Zone zone : cluster.fleet.getZones()) {
       List<Version> current =
           version.isActiveIn(zone) ? List.of() : version.getDataset().getActiveVersions(zone);
@@ -61,8 +63,15 @@ public final class Rollout {
         continue;
       }
       if (current.stream().anyMatch(active -> isExpiring(active.datasetVersion))
-          || hasLostLeases(current, zone)) {
+          || (zone.isActive() && hasLostLeases(current, zone))) {
         leaveExpiredVersions(version.getDataset(), zone);
+      } else if (!zone.isActive() && !gatingZones.isEmpty()) {
+        // Its clients read from the active zones, so it follows them whatever it covers.
+        if (!version.hasFlag(Flag.ABANDONED)
+            && (gatingZones.stream().allMatch(version::isActiveIn)
+                || (isRollbackDue && hasAbandonedBuild(current, version)))) {
+          flipZone(version, zone);
+        }
       } else if (isRollbackDue && !zone.isReachable && hasAbandonedBuild(current, version)) {
         // The zone's clients would otherwise read the abandoned build, also from other zones.
         cluster.events.addWarning(

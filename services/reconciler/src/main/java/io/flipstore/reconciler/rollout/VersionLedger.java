@@ -92,7 +92,7 @@ public final class VersionLedger {
     }
 
     version.initialDeadlineMillis = expiryMillis;
-    version.markPublished(epochMillis, cluster.fleet.getZoneNames());
+    version.markPublished(epochMillis, cluster.fleet.getActiveZones());
     cluster.updatePlacementRoles();
     version
         .getTableVersions()

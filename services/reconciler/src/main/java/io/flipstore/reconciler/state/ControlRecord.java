@@ -2,7 +2,9 @@ package io.flipstore.reconciler.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.adminapi.status.ZoneState;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a leader must know of its predecessors' actions, apart from tables and servers.
@@ -15,6 +17,7 @@ import java.util.List;
  * @param buildDeletions the builds that a delayed request may still delete from the bucket
  * @param uncheckedAfterRevision the last revision before the first {@link HistoryGap} that no
  *     leader has compared with the bucket, or 0
+ * @param zoneStates the zones that are not active
  */
 public record ControlRecord(
     List<String> appliedRequestIds,
@@ -24,16 +27,26 @@ public record ControlRecord(
     List<String> removedServerIds,
     List<BuildDeletion> buildDeletions,
     long uncheckedAfterRevision,
-    FeatureLevelRecord featureLevel) {
+    FeatureLevelRecord featureLevel,
+    Map<String, ZoneState> zoneStates) {
   public static final ControlRecord EMPTY =
       new ControlRecord(
-          List.of(), 0, false, List.of(), List.of(), List.of(), 0, FeatureLevelRecord.INITIAL);
+          List.of(),
+          0,
+          false,
+          List.of(),
+          List.of(),
+          List.of(),
+          0,
+          FeatureLevelRecord.INITIAL,
+          Map.of());
 
   public ControlRecord {
     unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
     buildDeletions = requireNonNullElse(buildDeletions, List.of());
     featureLevel = requireNonNullElse(featureLevel, FeatureLevelRecord.INITIAL);
+    zoneStates = requireNonNullElse(zoneStates, Map.of());
   }
 
   /** Returns this record with a feature level of at least {@code minLevel}. */
@@ -46,6 +59,20 @@ public record ControlRecord(
         removedServerIds,
         buildDeletions,
         uncheckedAfterRevision,
-        featureLevel.raiseTo(minLevel));
+        featureLevel.raiseTo(minLevel),
+        zoneStates);
+  }
+
+  public ControlRecord withZoneStates(Map<String, ZoneState> states) {
+    return new ControlRecord(
+        appliedRequestIds,
+        maxLeaseMillis,
+        hasEndpointMarkers,
+        unknownLeaseServerIds,
+        removedServerIds,
+        buildDeletions,
+        uncheckedAfterRevision,
+        featureLevel,
+        states);
   }
 }

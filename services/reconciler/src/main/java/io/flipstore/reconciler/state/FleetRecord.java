@@ -2,7 +2,9 @@ package io.flipstore.reconciler.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.adminapi.status.ZoneState;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The part of the durable state that a restore needs about servers.
@@ -11,6 +13,7 @@ import java.util.List;
  * @param unknownLeaseServerIds the servers that may hold a lease of any duration
  * @param removedServerIds the decommissioned servers that may still be running with a lease
  * @param appliedRequestIds the latest server commands that took effect, oldest first
+ * @param zoneStates the zones that are not active
  */
 public record FleetRecord(
     List<ServerRecord> servers,
@@ -18,13 +21,15 @@ public record FleetRecord(
     List<String> unknownLeaseServerIds,
     List<String> removedServerIds,
     List<String> appliedRequestIds,
-    FeatureLevelRecord featureLevel) {
+    FeatureLevelRecord featureLevel,
+    Map<String, ZoneState> zoneStates) {
   public FleetRecord {
     servers = List.copyOf(servers);
     unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
     appliedRequestIds = requireNonNullElse(appliedRequestIds, List.of());
     featureLevel = requireNonNullElse(featureLevel, FeatureLevelRecord.INITIAL);
+    zoneStates = requireNonNullElse(zoneStates, Map.of());
   }
 
   public static FleetRecord fromState(ClusterState state) {
@@ -35,12 +40,19 @@ public record FleetRecord(
         control.unknownLeaseServerIds(),
         control.removedServerIds(),
         control.appliedRequestIds(),
-        control.featureLevel());
+        control.featureLevel(),
+        control.zoneStates());
   }
 
   public FleetRecord withoutRequestIds() {
     return new FleetRecord(
-        servers, maxLeaseMillis, unknownLeaseServerIds, removedServerIds, List.of(), featureLevel);
+        servers,
+        maxLeaseMillis,
+        unknownLeaseServerIds,
+        removedServerIds,
+        List.of(),
+        featureLevel,
+        zoneStates);
   }
 
   public FleetRecord withServers(List<ServerRecord> newServers) {
@@ -50,7 +62,8 @@ public record FleetRecord(
         unknownLeaseServerIds,
         removedServerIds,
         appliedRequestIds,
-        featureLevel);
+        featureLevel,
+        zoneStates);
   }
 
   public ControlRecord toControlRecord() {
@@ -62,6 +75,7 @@ public record FleetRecord(
         removedServerIds,
         List.of(),
         0,
-        featureLevel);
+        featureLevel,
+        zoneStates);
   }
 }

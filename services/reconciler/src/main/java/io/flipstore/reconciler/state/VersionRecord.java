@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * are epoch milliseconds, for display only.
  *
  * @param aliasKeys the idempotency keys of later publishes that found their build in this version
- * @param zonesAtCommit the zones that existed when a downloading version was committed; empty if
- *     unknown
+ * @param zonesAtCommit the zones that were active when a downloading version was committed; empty
+ *     if unknown
  * @param hasPassedCanary whether each changed table passed its canary check in some zone. It is no
  *     {@link Flag}, because release 0.4.0 fails on an unknown one
  */

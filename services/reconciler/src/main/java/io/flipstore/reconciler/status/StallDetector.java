@@ -40,7 +40,7 @@ final class StallDetector {
             cluster.clock.getEpochMillis() - publishedAtMillis,
             cluster.nowMillis - cluster.termStartMillis);
     List<Zone> zones =
-        cluster.fleet.getZones().stream()
+        cluster.fleet.getActiveZones().stream()
             .filter(zone -> observedMillis > timeoutMillis && isAwaited(version, zone))
             .filter(zone ->
                 cluster.nowMillis - zone.lastDownloadMillis > timeoutMillis
@@ -76,7 +76,7 @@ final class StallDetector {
 
   private boolean blocksFirstFlip(Zone zone) {
     return zone.isReachable
-        || cluster.fleet.getZones().stream().noneMatch(other -> other.isReachable);
+        || cluster.fleet.getActiveZones().stream().noneMatch(other -> other.isReachable);
   }
 
   /** Finds a stall while the zone downloads other builds. */

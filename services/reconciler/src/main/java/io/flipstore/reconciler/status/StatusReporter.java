@@ -25,6 +25,7 @@ import io.flipstore.adminapi.status.ZoneStatus;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.membership.ZoneLifecycle;
 import io.flipstore.reconciler.rollout.Coverage;
 import io.flipstore.reconciler.rollout.DatasetVersion;
 import io.flipstore.reconciler.rollout.Retention;
@@ -47,9 +48,12 @@ public final class StatusReporter {
   private final Cluster cluster;
   private final SwapProgress progress;
   private final Retention retention;
+  private final ZoneLifecycle zones;
   private final StallDetector stalls;
 
-  public StatusReporter(Cluster cluster, SwapProgress progress, Retention retention) {
+  public StatusReporter(
+      Cluster cluster, SwapProgress progress, Retention retention, ZoneLifecycle zones) {
+    this.zones = zones;
     this.cluster = cluster;
     this.progress = progress;
     this.retention = retention;
@@ -83,7 +87,7 @@ public final class StatusReporter {
     for (Zone zone : cluster.fleet.getZones()) {
       Version version = table.findActiveVersion(zone);
       if (version != null) {
-        if (countAwaitedServers(zone) == 0) {
+        if (zone.isActive() && countAwaitedServers(zone) == 0) {
           coverage.add(getZoneCoverage(version, zone));
         }
         long dataTimeMillis =
@@ -254,7 +258,9 @@ public final class StatusReporter {
                 .count(),
         countAwaitedServers(zone),
         zone.transferGroup == null ? null : zone.transferGroup.index,
-        Math.max(0, cluster.settings.groupsPerZone() - copyCount));
+        zone.isActive() ? Math.max(0, cluster.settings.groupsPerZone() - copyCount) : 0,
+        zone.getState(),
+        zones.findWaitReason(zone));
   }
 
   /** Compares the builds that the version's publish named with those that the tables have now. */

@@ -17,6 +17,7 @@ import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.placement.TurnScheduler;
+import io.flipstore.reconciler.rollout.Announcements;
 import io.flipstore.reconciler.rollout.Coverage;
 import io.flipstore.reconciler.rollout.DatasetVersion;
 import io.flipstore.reconciler.rollout.LeaseIssuer;
@@ -88,7 +89,7 @@ public final class SwapProgress {
     BuildSummary build = staged.build();
     Placement placement = requireNonNull(cluster.placements.get(build.buildId()));
     List<Coverage> reachable =
-        cluster.fleet.getZones().stream()
+        cluster.fleet.getActiveZones().stream()
             .filter(zone -> zone.isReachable)
             .map(zone -> new Coverage(placement, zone))
             .toList();
@@ -103,7 +104,7 @@ public final class SwapProgress {
             && !reachable.isEmpty()
             && reachable.stream()
                 .allMatch(coverage -> coverage.isComplete() && !coverage.isGrowing()),
-        cluster.fleet.getZones().stream()
+        cluster.fleet.getActiveZones().stream()
             .filter(
                 zone -> !zone.getServers().isEmpty() && !new Coverage(placement, zone).isComplete())
             .map(zone -> zone.name)
@@ -121,6 +122,7 @@ public final class SwapProgress {
   private List<SwapBlocker> getBlockers(List<Placement> placements, Predicate<Zone> isFlipped) {
     return placements.stream()
         .flatMap(placement -> placement.getAllocations().stream())
+        .filter(allocation -> allocation.server.zone.isActive())
         .filter(allocation -> isUnfinished(allocation) && !isFlipped.test(allocation.server.zone))
         .sorted(
             Comparator.comparing(this::isFaulty)
@@ -149,11 +151,12 @@ public final class SwapProgress {
     if (version.getState() == VersionState.RESERVED) {
       return "writing the publish record to the blob store";
     }
+    Predicate<Server> isStale = server -> !server.isLive() || server.getRecord().hasPredecessor();
     if (version.isAwaitingAcknowledgements()
         && ServerQuorum.isQuorum(
-            cluster.fleet.getServers(),
+            Announcements.listCountedServers(cluster, isStale),
             server -> server.zone.name,
-            server -> !server.isLive() || server.getRecord().hasPredecessor())) {
+            isStale)) {
       return "most servers of most zones are unresponsive or were replaced, and may still serve the previous version; start or decommission them, or wait until their leases end";
     }
     if (version.getPhase().equals(SwapPhase.WARMING)) {
@@ -162,7 +165,7 @@ public final class SwapProgress {
     if (!blockers.isEmpty()) {
       return "server " + blockers.getFirst().serverId() + ": " + blockers.getFirst().reason();
     }
-    for (Zone zone : cluster.fleet.getZones()) {
+    for (Zone zone : cluster.fleet.getActiveZones()) {
       for (Version tableVersion : version.getTableVersions()) {
         Coverage coverage = new Coverage(cluster, tableVersion, zone);
         if (!version.isActiveIn(zone) && !coverage.isComplete()) {
@@ -175,11 +178,8 @@ public final class SwapProgress {
     return switch (version.getPhase()) {
       case SwapPhase.CANARY -> "checking the error and hit rates of the flipped zones";
       case SwapPhase.DRAIN ->
-          ServerQuorum.hasZoneMajority(
-                  cluster.fleet.getServers(),
-                  server -> server.zone.name,
-                  server -> !server.isLive() || server.getRecord().hasPredecessor())
-              ? "most servers of a zone are unresponsive or were replaced, and may still serve the previous version to a starting client; start or decommission them, or wait until their leases end"
+          version.isAwaitingZoneMajority()
+              ? "most servers of a zone are unresponsive or were replaced, and may still serve the previous version to a starting client; start or decommission them, run 'flipstore zone remove' for a zone that is lost, or wait until their leases end"
               : "draining the previous version";
       default -> "waiting for the servers to receive the new routing";
     };
@@ -198,6 +198,11 @@ public final class SwapProgress {
 
   /** Returns at most the time until the deadline, which ends a swap whatever its progress. */
   public long estimateRemainingMillis(DatasetVersion version) {
+    long deadlineMillis =
+        requireNonNullElse(findDeadlineRemainingMillis(version), cluster.timing.deadlineMillis);
+    if (version.isAwaitingZoneMajority()) {
+      return deadlineMillis;
+    }
     List<Placement> placements = getPlacements(version);
     ToLongFunction<Server> bytesPerSecond = rates.estimateRates();
     return Math.min(
@@ -212,7 +217,7 @@ public final class SwapProgress {
                         estimateServerMillis(placement, server, bytesPerSecond.applyAsLong(server)))
                     .max()
                     .orElse(0)),
-        requireNonNullElse(findDeadlineRemainingMillis(version), cluster.timing.deadlineMillis));
+        deadlineMillis);
   }
 
   private List<Placement> getPlacements(DatasetVersion version) {

@@ -23,6 +23,7 @@ public final class AdminCommands {
           DrainCommand.class,
           UndrainCommand.class,
           DecommissionCommand.class,
+          ZoneCommand.class,
           CoordinatorCommand.class);
 
   private AdminCommands() {}

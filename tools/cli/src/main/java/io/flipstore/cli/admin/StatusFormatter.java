@@ -11,6 +11,7 @@ import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.adminapi.status.ZoneCoverage;
+import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.adminapi.status.ZoneStatus;
 import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.build.BuildSummary;
@@ -51,7 +52,7 @@ final class StatusFormatter {
             formatZones(status.zones()),
             formatSoftwareVersions(status.servers()),
             formatMissingCopies(status.zones()),
-            status.tables().isEmpty() ? "No tables" : formatTables(status.tables()),
+            status.tables().isEmpty() ? "No tables" : formatTables(status),
             formatSwaps(status),
             formatServers(status.servers(), listsAllServers),
             formatEvents(status.events()))
@@ -72,17 +73,19 @@ final class StatusFormatter {
     return text.toString();
   }
 
-  private static String formatZones(List<ZoneStatus> zones) {
-    TextTable text = new TextTable("ZONE", "LIVE SERVERS", "TRANSFERRING");
+  static String formatZones(List<ZoneStatus> zones) {
+    TextTable text = new TextTable("ZONE", "STATE", "LIVE SERVERS", "TRANSFERRING", "");
     for (ZoneStatus zone : zones) {
       text.addRow(
           zone.name()
               + (zone.isReachable() || zone.awaitedServerCount() > 0 ? "" : " (unreachable)"),
+          EnumNames.formatName(zone.state()),
           zone.awaitedServerCount() > 0
               ? "unknown (%d of %d have not reported to the new leader yet)"
                   .formatted(zone.awaitedServerCount(), zone.serverCount())
               : zone.liveServerCount() + " of " + zone.serverCount(),
-          zone.transferGroup() == null ? "-" : "group " + zone.transferGroup());
+          zone.transferGroup() == null ? "-" : "group " + zone.transferGroup(),
+          zone.waitReason());
     }
     return zones.isEmpty() ? "No servers" : text.toString();
   }
@@ -96,11 +99,16 @@ final class StatusFormatter {
         .collect(Collectors.joining("\n"));
   }
 
-  private static String formatTables(List<TableStatus> tables) {
+  private static String formatTables(ClusterStatus status) {
+    List<String> inactiveZones =
+        status.zones().stream()
+            .filter(zone -> zone.state() != ZoneState.ACTIVE)
+            .map(ZoneStatus::name)
+            .toList();
     TextTable text =
         new TextTable(
             "TABLE", "VERSION", "RECORDS", "SIZE", "DATA AGE", "REPLICAS", "SAVED BY PATCHES");
-    for (TableStatus table : tables) {
+    for (TableStatus table : status.tables()) {
       Optional<VersionStatus> active =
           table.versions().reversed().stream()
               .filter(version -> table.activeVersions().containsValue(version.version()))
@@ -114,6 +122,7 @@ final class StatusFormatter {
           active.map(version -> ByteSize.format(version.sizeBytes())).orElse("-"),
           Formats.formatMillis(table.dataAgeMillis()),
           table.activeVersions().keySet().stream()
+              .filter(zone -> !inactiveZones.contains(zone))
               .map(zone -> formatCoverage(table, zone))
               .collect(Collectors.joining(" ")),
           active

@@ -32,6 +32,16 @@ final class Checksummer {
     }
   }
 
+  void verifyExtent(PartitionIndex index, Extent extent, ByteBuffer data, int offset)
+      throws CorruptFileException {
+    int actual = checksumRange(data, offset, extent.getLength());
+    if (actual != extent.getChecksum()) {
+      String part = "the extent at offset " + extent.getFileOffset();
+      throw CorruptFileException.forChecksum(
+          index.getFileName(), part, extent.getChecksum(), actual);
+    }
+  }
+
   private int updateChecksum(ByteBuffer buffer, int offset, int length) {
     int position = buffer.position();
     int limit = buffer.limit();

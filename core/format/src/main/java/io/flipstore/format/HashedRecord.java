@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 
 /** A record that owns its arrays, with its key hash. */
-final class HashedRecord {
+public final class HashedRecord {
   /** The order that {@link PartitionWriter} requires. */
-  static final Comparator<HashedRecord> FILE_ORDER =
+  public static final Comparator<HashedRecord> FILE_ORDER =
       Comparator.comparing(HashedRecord::getHash, Long::compareUnsigned)
           .thenComparing(HashedRecord::getKey, Arrays::compareUnsigned);
 
@@ -14,21 +14,21 @@ final class HashedRecord {
   private final byte[] key;
   private final byte[] value;
 
-  HashedRecord(long hash, byte[] key, byte[] value) {
+  public HashedRecord(long hash, byte[] key, byte[] value) {
     this.hash = hash;
     this.key = key;
     this.value = value;
   }
 
-  long getHash() {
+  public long getHash() {
     return hash;
   }
 
-  byte[] getKey() {
+  public byte[] getKey() {
     return key;
   }
 
-  byte[] getValue() {
+  public byte[] getValue() {
     return value;
   }
 }

@@ -22,7 +22,6 @@ public final class PartitionWriter implements Closeable {
   private static final int MAX_SAMPLE_RECORDS = 2048;
   private static final int MAX_SAMPLE_BYTES = 4 << 20;
   private static final int INITIAL_RECORD_BYTES = 256;
-  private static final KeyHasher CONTENT_HASHER = new KeyHasher(0);
 
   private final Path path;
   private final ChannelOpener opener;
@@ -92,8 +91,7 @@ public final class PartitionWriter implements Closeable {
     setPreviousRecord(hash, source, offset, keyLength, keyLength + valueLength);
     recordCount++;
     rawBytes += previousLength;
-    // The odd factor distinguishes records that differ only in where the key ends.
-    contentDigest += CONTENT_HASHER.hashKey(source, offset, previousLength) * (2L * keyLength + 1);
+    contentDigest += ContentDigest.digestRecord(source, offset, keyLength, previousLength);
     if (sections != null) {
       sections.addRecord(hash, source, offset, keyLength, valueLength);
       return;

@@ -33,7 +33,8 @@ final class RecordCursor {
   private final Alphabet valueAlphabet;
   private final KeyHasher hasher;
   private final Checksummer checksummer = new Checksummer();
-  private final ByteBuffer unpackedKey = Bytes.allocateBuffer(Limits.MAX_KEY_BYTES + Bytes.PADDING);
+  private final ByteBuffer unpackedField =
+      Bytes.allocateBuffer(Alphabet.MAX_FIELD_BYTES + Bytes.PADDING);
 
   // A window of the file. Every int offset below is relative to it.
   private byte[] data = new byte[READ_BYTES + Bytes.PADDING];
@@ -55,6 +56,7 @@ final class RecordCursor {
   // The current record.
   private int flags;
   private int keyLength;
+  private int valueLength;
   private int recordStart;
   private int keyStart;
   private int keyEnd;
@@ -201,11 +203,35 @@ final class RecordCursor {
     }
     index.checkBound(
         "packed key length", keyLength, keyAlphabet.getSize() == 0 ? 0 : Limits.MAX_KEY_BYTES);
-    keyAlphabet.unpackField(view, keyStart, keyLength, unpackedKey);
-    return hasher.hashKey(unpackedKey.array(), unpackedKey.arrayOffset(), keyLength);
+    keyAlphabet.unpackField(view, keyStart, keyLength, unpackedField);
+    return hasher.hashKey(unpackedField.array(), unpackedField.arrayOffset(), keyLength);
+  }
+
+  /** Copies the current record, which must not be a reference. */
+  HashedRecord decodeRecord(long hash) throws CorruptFileException {
+    return new HashedRecord(
+        hash,
+        decodeField(keyAlphabet, (flags & FLAG_KEY_PACKED) != 0, view, keyStart, keyLength),
+        decodeField(valueAlphabet, (flags & FLAG_VALUE_PACKED) != 0, view, keyEnd, valueLength));
+  }
+
+  /** Copies a field from the heap buffer {@code source}; {@code length} is that before packing. */
+  byte[] decodeField(Alphabet alphabet, boolean isPacked, ByteBuffer source, int offset, int length)
+      throws CorruptFileException {
+    if (!isPacked) {
+      int start = source.arrayOffset() + offset;
+      return Arrays.copyOfRange(source.array(), start, start + length);
+    }
+    index.checkBound(
+        "packed field length", length, alphabet.getSize() == 0 ? 0 : Alphabet.MAX_FIELD_BYTES);
+    alphabet.unpackField(source, offset, length, unpackedField);
+    byte[] field = new byte[length];
+    unpackedField.get(0, field);
+    return field;
   }
 
   private void setFieldEnds(int valueLength) {
+    this.valueLength = valueLength;
     keyEnd = keyStart + keyAlphabet.getStoredLength(keyLength, (flags & FLAG_KEY_PACKED) != 0);
     recordEnd =
         keyEnd + valueAlphabet.getStoredLength(valueLength, (flags & FLAG_VALUE_PACKED) != 0);

@@ -80,12 +80,7 @@ public final class RecordSearcher {
       int keyLength)
       throws CorruptFileException {
     int offset = dataOffset + (int) (extent.getFileOffset() - extent.getReadOffset());
-    int actual = checksummer.checksumRange(data, offset, extent.getLength());
-    if (actual != extent.getChecksum()) {
-      String part = "the extent at offset " + extent.getFileOffset();
-      throw CorruptFileException.forChecksum(
-          index.getFileName(), part, extent.getChecksum(), actual);
-    }
+    checksummer.verifyExtent(index, extent, data, offset);
     setKey(key, keyLength);
     Alphabet alphabet = index.getEncoding().valueAlphabet();
     int endOffset = offset + extent.getLength();

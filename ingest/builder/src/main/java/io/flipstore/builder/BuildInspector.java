@@ -4,6 +4,7 @@ import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionIndex;
 import io.flipstore.format.PartitionReader;
+import io.flipstore.format.PartitionScanner;
 import io.flipstore.format.PatchReader;
 import io.flipstore.format.PatchSpec;
 import io.flipstore.format.PositionalReader;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -142,7 +142,17 @@ public final class BuildInspector {
     }
   }
 
-  private PartitionReader openPartition(int partition) throws IOException {
+  PartitionScanner openScanner(int partition) throws IOException {
+    String key = BucketLayout.getPartitionKey(manifest.table(), manifest.buildId(), partition);
+    try (PartitionReader reader = openPartition(partition)) {
+      return new PartitionScanner(
+          new BlobReader(store, key)::openRange,
+          reader.getIndex(),
+          manifest.partitions().get(partition));
+    }
+  }
+
+  PartitionReader openPartition(int partition) throws IOException {
     String key = BucketLayout.getPartitionKey(manifest.table(), manifest.buildId(), partition);
     long actualBytes =
         store.head(key).orElseThrow(() -> new BlobNotFoundException(key)).sizeBytes();
@@ -167,24 +177,12 @@ public final class BuildInspector {
 
   private <T> List<T> mapPartitions(PartitionTask<T> task, BuildProgress progress)
       throws IOException {
-    int partitionCount = manifest.getPartitionCount();
-    AtomicInteger nextPartition = new AtomicInteger();
     Map<Integer, T> results = new ConcurrentSkipListMap<>();
-    int threadCount = Math.min(THREAD_COUNT, partitionCount);
-    Workers.runInParallel(
-        threadCount,
-        threadCount,
-        () -> {
-          int partition;
-          while ((partition = nextPartition.getAndIncrement()) < partitionCount) {
-            Workers.checkInterrupt();
-            results.put(partition, task.processPartition(partition));
-          }
-          return partition;
-        },
-        () ->
-            progress.reportProgress(
-                BuildProgress.Phase.VERIFYING, results.size() / (double) partitionCount));
+    Workers.processIndexes(
+        manifest.getPartitionCount(),
+        THREAD_COUNT,
+        () -> partition -> results.put(partition, task.processPartition(partition)),
+        fraction -> progress.reportProgress(BuildProgress.Phase.VERIFYING, fraction));
     return List.copyOf(results.values());
   }
 }

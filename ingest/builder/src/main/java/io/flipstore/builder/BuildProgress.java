@@ -10,7 +10,8 @@ public interface BuildProgress {
     READING,
     WRITING,
     LOCATING_DUPLICATES,
-    VERIFYING
+    VERIFYING,
+    COMPARING
   }
 
   void reportProgress(Phase phase, double fraction);

@@ -1,8 +1,18 @@
 package io.flipstore.builder;
 
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PartitionSpec;
+
 /** A non-empty range of unsigned hashes; both bounds are inclusive. */
 record HashRange(long minHash, long maxHash) {
   static final HashRange ALL = new HashRange(0, -1);
+
+  static HashRange ofPartition(Manifest manifest, int partition) {
+    PartitionSpec spec =
+        new PartitionSpec(
+            manifest.buildId(), manifest.hashSeed(), partition, manifest.getPartitionCount());
+    return new HashRange(spec.getMinHash(), spec.getMaxHash());
+  }
 
   boolean contains(long hash) {
     return Long.compareUnsigned(hash - minHash, maxHash - minHash) <= 0;

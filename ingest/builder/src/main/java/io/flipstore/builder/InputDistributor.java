@@ -55,7 +55,7 @@ final class InputDistributor implements RecordSink {
     }
   }
 
-  private static long chooseBufferBytes(BuildSettings settings) {
+  static long chooseBufferBytes(BuildSettings settings) {
     long usefulBytes =
         Math.max(USEFUL_WORKER_BUFFER_BYTES, USEFUL_TOTAL_BUFFER_BYTES / settings.getWorkerCount());
     // The other two thirds are left to the input readers, which may decode whole row groups.

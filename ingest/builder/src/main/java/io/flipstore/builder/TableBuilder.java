@@ -19,7 +19,7 @@ import java.util.Objects;
 /** Builds a table on one machine, in bounded memory, and stores it in the blob store. */
 public final class TableBuilder {
   /** 1,024 buckets: one pass sorts up to 1,024 times a thread's memory. */
-  private static final int BUCKET_INDEX_BITS = 10;
+  static final int BUCKET_INDEX_BITS = 10;
 
   /** One connection to a cloud store is several times slower than one sorting thread. */
   private static final int MIN_UPLOAD_COUNT = 8;

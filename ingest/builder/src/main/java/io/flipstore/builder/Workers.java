@@ -13,13 +13,51 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 
 /** Runs one task on several threads, and stops all of them when one fails. */
 final class Workers {
   private static final long PROGRESS_INTERVAL_MILLIS = 100;
   private static final long RAMP_UP_INTERVAL_MILLIS = 70;
 
+  /** One thread's state in {@link #processIndexes}. */
+  @FunctionalInterface
+  interface IndexWorker {
+    void processIndex(int index) throws IOException;
+
+    /** Runs after the thread's last index. */
+    default void finish() throws IOException {}
+  }
+
   private Workers() {}
+
+  /**
+   * Passes each index below {@code indexCount} to one worker, and reports the finished fraction.
+   */
+  static void processIndexes(
+      int indexCount, int maxThreadCount, Supplier<IndexWorker> workers, DoubleConsumer progress)
+      throws IOException {
+    AtomicInteger nextIndex = new AtomicInteger();
+    AtomicInteger finishedCount = new AtomicInteger();
+    int threadCount = Math.min(maxThreadCount, indexCount);
+    runInParallel(
+        threadCount,
+        threadCount,
+        () -> {
+          IndexWorker worker = workers.get();
+          int index;
+          while ((index = nextIndex.getAndIncrement()) < indexCount) {
+            checkInterrupt();
+            worker.processIndex(index);
+            finishedCount.incrementAndGet();
+          }
+          worker.finish();
+          return worker;
+        },
+        () -> progress.accept(finishedCount.get() / (double) indexCount));
+  }
 
   /**
    * Returns each thread's result, or throws the first failure. No thread outlives the call.

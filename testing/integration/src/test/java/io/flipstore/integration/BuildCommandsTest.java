@@ -68,6 +68,30 @@ class BuildCommandsTest {
   }
 
   @Test
+  void diffComparesABuildWithTheLiveOne() throws Exception {
+    Path newInput = CLUSTER.writeCsv(Map.of("a", "1", "b", "\u001b[2J", "d", "4", "e", "5"));
+    String buildId =
+        CLUSTER
+            .runCommand("build", "compared", newInput, "--json")
+            .assertSuccess()
+            .parseJson()
+            .required("build_id")
+            .asText();
+    assertThat(CLUSTER.runCommand("diff", "compared", buildId).assertExitCode(1).stderr())
+        .contains("no live build");
+    CLUSTER.runCommand("push", "compared", input).assertSuccess();
+
+    JsonNode diff =
+        CLUSTER.runCommand("diff", "compared", buildId, "--json").assertSuccess().parseJson();
+
+    assertThat(List.of("added_count", "removed_count", "changed_count", "unchanged_count"))
+        .map(name -> diff.required(name).asLong())
+        .containsExactly(2L, 1L, 1L, 1L);
+    assertThat(CLUSTER.runCommand("diff", "compared", buildId, "--sample").assertSuccess().stdout())
+        .contains("Added     2", "value: 1 (50.00%", "changed b (value)\n  - 22\n  + \\u001b[2J");
+  }
+
+  @Test
   void installedLibrariesDecompressGzipAndZstd() throws Exception {
     try (OutputStream gzip =
             new GZIPOutputStream(Files.newOutputStream(directory.resolve("a.csv.gz")));

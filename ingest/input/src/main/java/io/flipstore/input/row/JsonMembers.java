@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads members of a field that is an object. Every format encodes such a field as JSON. */
-final class JsonMembers {
+public final class JsonMembers {
   // The field's reader has applied the limits of its format.
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -29,6 +31,22 @@ final class JsonMembers {
           .build();
 
   private JsonMembers() {}
+
+  /** Returns the JSON text of each member of {@code object}, a value of several columns. */
+  public static Map<String, ByteBuffer> splitObject(byte[] object) throws IOException {
+    Map<String, ByteBuffer> members = new HashMap<>();
+    try (JsonParser parser = FACTORY.createParser(object)) {
+      parser.nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        int end = (int) parser.currentLocation().getByteOffset();
+        members.put(name, ByteBuffer.wrap(object, start, end - start));
+      }
+    }
+    return members;
+  }
 
   static boolean isObject(Field field) {
     return field.type == Field.Type.JSON && field.array[field.offset] == '{';

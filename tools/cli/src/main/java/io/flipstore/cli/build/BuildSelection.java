@@ -31,11 +31,21 @@ final class BuildSelection {
 
   Manifest readManifest(BlobStore store) throws IOException {
     BuildRepository repository = new BuildRepository(store);
-    BuildId selected = resolveBuildId(repository);
+    return readManifest(repository, table.getName(), resolveBuildId(repository));
+  }
+
+  /** Returns the manifest of {@code buildId} or, if that is null, of the live build. */
+  static Manifest readManifest(BuildRepository repository, String table, @Nullable BuildId buildId)
+      throws IOException {
+    if (buildId == null) {
+      return repository
+          .readPublishedManifest(table)
+          .orElseThrow(() ->
+              new IOException("Table " + table + " has no live build; see --help to select one"));
+    }
     return repository
-        .readManifest(table.getName(), selected)
-        .orElseThrow(() ->
-            new IOException("Table " + table.getName() + " has no finished build " + selected));
+        .readManifest(table, buildId)
+        .orElseThrow(() -> new IOException("Table " + table + " has no finished build " + buildId));
   }
 
   private BuildId resolveBuildId(BuildRepository repository) throws IOException {

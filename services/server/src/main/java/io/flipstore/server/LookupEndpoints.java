@@ -1,19 +1,15 @@
 package io.flipstore.server;
 
 import io.flipstore.protocol.datagram.TicketKeys;
-import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.NodeContext;
-import io.flipstore.runtime.auth.Principal;
-import io.flipstore.runtime.auth.Right;
-import io.flipstore.runtime.auth.TokenStore;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.ReadAuthorizer;
+import io.flipstore.server.lookup.endpoint.TokenAuthorizer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Applies a process's TLS and token configuration to its lookup port. */
 final class LookupEndpoints {
@@ -35,18 +31,5 @@ final class LookupEndpoints {
             ? new TokenAuthorizer(node.getTokenStore())
             : ReadAuthorizer.ALLOW_ALL,
         ticketKeys);
-  }
-
-  private record TokenAuthorizer(TokenStore tokens) implements ReadAuthorizer {
-    @Override
-    public @Nullable ReadableTables findReadableTables(String tokenHash) {
-      Principal principal = tokens.getSnapshot().findPrincipal(tokenHash).orElse(null);
-      return principal == null ? null : new ReadableTables(principal.listTables(Right.READ));
-    }
-
-    @Override
-    public boolean hidesUnreadableTables() {
-      return tokens.hidesUnreadableTables();
-    }
   }
 }

@@ -27,6 +27,7 @@ import io.flipstore.server.lookup.routing.ClientReports;
 import io.flipstore.server.lookup.routing.RoutingRelay;
 import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.lookup.system.CompilerThreads;
 import io.flipstore.server.lookup.system.IoUring;
 import io.flipstore.server.pacing.LoopDelayProbe;
 import io.flipstore.server.pacing.ServerPacer;
@@ -43,6 +44,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -130,7 +132,10 @@ public final class LookupServer implements AutoCloseable {
   public InetSocketAddress listen() throws IOException {
     if (settings.warmUpLookups() > 0) {
       try {
+        long startNanos = System.nanoTime();
         WarmUp.runLookups(settings);
+        // Until the port is bound, other replicas take the lookups and compiling delays none.
+        CompilerThreads.waitUntilIdle(Duration.ofNanos(System.nanoTime() - startNanos));
       } catch (IOException e) {
         LOGGER.warn("Warm-up failed, so the first lookups will be slow", e);
       }

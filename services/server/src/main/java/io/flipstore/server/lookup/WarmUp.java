@@ -6,7 +6,6 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.datagram.TicketKey;
 import io.flipstore.protocol.datagram.TicketKeys;
-import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -14,13 +13,19 @@ import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.runtime.ByteSize;
+import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.auth.TokenSet;
+import io.flipstore.runtime.auth.TokenStore;
+import io.flipstore.server.cluster.TicketKeyHolder;
 import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
+import io.flipstore.server.lookup.endpoint.TokenAuthorizer;
 import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.lookup.system.DirectFiles;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -39,12 +44,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Loads and compiles the read path before the first real lookup, by sending lookups of generated
- * records to a second, private server in this process, over TCP and as datagrams.
+ * records to private servers in this process, over TCP and as datagrams.
+ *
+ * <p>The compiler discards code at the first branch or class that it has not seen there. So the
+ * servers use the classes of a real one, and all kinds of lookups are mixed from the start. See
+ * journal/warm-start.md.
  */
 final class WarmUp {
   private static final int RECORD_COUNT = 2000;
@@ -55,10 +63,7 @@ final class WarmUp {
   /** Requests of several clients in flight give the server batches, and changes of key. */
   private static final int DATAGRAM_CLIENT_COUNT = 4;
 
-  /**
-   * One round in this many is an overload, since the compiler discards code at the first use of a
-   * branch that it has never seen taken. See journal/datagram-server.md.
-   */
+  /** One round of requests in this many is an overload. */
   private static final int OVERLOAD_INTERVAL = 100;
 
   /** Of each client. Together they exceed a batch of packets and the read slots. */
@@ -69,103 +74,149 @@ final class WarmUp {
   /** Longer than a load signal lasts. */
   private static final long RECOVERY_NANOS = 3_000_000_000L;
 
+  // The versions of the table. Only one reads the disk, and so ends in a later cycle of the loop.
+  private static final int TEXT_VERSION = 1;
+  private static final int BINARY_VERSION = 2;
+  private static final int DIRECT_IO_VERSION = 3;
+  private static final int UNKNOWN_VERSION = 4;
+
   private static final HelloReply IDENTITY = new HelloReply("", "");
   private static final String TABLE = "warm-up";
   private static final long QUALIFIED_BUILD_ID = SPEC.buildId().getQualifiedId(TABLE);
 
   private final SplittableRandom random = new SplittableRandom(0);
-  private final String token = UUID.randomUUID().toString();
-
+  private final String token = TokenSet.generateToken();
+  private final String adminToken = TokenSet.generateToken();
+  private final SecureRandom keyRandom = new SecureRandom();
+  private final TicketKey ticketKey = TicketKey.generateKey(keyRandom);
+  private final TicketKeyHolder ticketKeys = new TicketKeyHolder();
+  private final List<Map.Entry<byte[], byte[]>> textRecords = createRecords(true);
+  private final List<Map.Entry<byte[], byte[]>> binaryRecords = createRecords(false);
+  private final Path textFile;
+  private final Path binaryFile;
   private final AtomicLong clockOffsetNanos = new AtomicLong();
   private volatile long clockStepNanos;
 
-  private WarmUp() {}
+  private WarmUp(Path directory) {
+    textFile = directory.resolve("text");
+    binaryFile = directory.resolve("binary");
+  }
 
-  /** Returns the counts of the private server. */
+  /** Returns the counts of the private server that gets 90% of the lookups. */
   static LookupStatistics runLookups(LookupSettings settings) throws IOException {
-    WarmUp warmUp = new WarmUp();
-    String tokenHash = TokenSet.hashToken(warmUp.token);
-    TicketKey key = TicketKey.generateKey(new SecureRandom());
-    TicketKeys keys = new TicketKeys(key, List.of(key));
-    LookupEndpoint endpoint =
-        new LookupEndpoint(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            IDENTITY,
-            null,
-            presented -> presented.equals(tokenHash) ? ReadableTables.ALL : null,
-            () -> keys);
-    // Buffered reads keep the warm-up off the disk.
+    Path directory = Files.createTempDirectory("flipstore-warm-up");
+    WarmUp warmUp = new WarmUp(directory);
+    try {
+      return warmUp.runServers(settings);
+    } finally {
+      Files.deleteIfExists(warmUp.textFile);
+      Files.deleteIfExists(warmUp.binaryFile);
+      Files.delete(directory);
+    }
+  }
+
+  private LookupStatistics runServers(LookupSettings settings) throws IOException {
+    PartitionFiles.write(textFile, SPEC, textRecords.subList(0, RECORD_COUNT * 2 / 3));
+    PartitionFiles.write(binaryFile, SPEC, binaryRecords.subList(0, RECORD_COUNT * 2 / 3));
+    LookupEndpoint endpoint = createEndpoint();
     LookupSettings privateSettings =
         new LookupSettings(
             1,
             settings.transport(),
-            false,
+            settings.directIo(),
             new ByteSize(Math.min(settings.cacheSize().bytes(), 64 * 1024)),
             0,
             settings.datagrams());
+    // The first server has the real clock, and the second one that can simulate a slow disk.
+    int firstCount = settings.warmUpLookups() / 10;
+    try (LookupServer server =
+        new LookupServer(privateSettings, endpoint, new RoutingLog(), (_, _) -> {})) {
+      queryServer(server, firstCount);
+    }
     try (LookupServer server =
         new LookupServer(
             privateSettings,
             endpoint,
             new RoutingLog(),
-            (partition, failure) -> {},
+            (_, _) -> {},
             IoUring::open,
-            warmUp::readClock)) {
-      InetSocketAddress address = server.listen();
-      warmUp.queryPartition(server, address, true, settings.warmUpLookups() / 2);
-      warmUp.queryPartition(server, address, false, settings.warmUpLookups() / 2);
+            this::readClock)) {
+      queryServer(server, settings.warmUpLookups() - firstCount);
       return server.getStatistics();
     }
   }
 
-  private void queryPartition(
-      LookupServer server, InetSocketAddress address, boolean isText, int lookupCount)
-      throws IOException {
-    List<Map.Entry<byte[], byte[]>> records = new ArrayList<>();
+  private LookupEndpoint createEndpoint() {
+    changeTicketKeys();
+    TokenSet tokens =
+        TokenSet.EMPTY
+            .withToken("reader", token, List.of(Right.READ), List.of(TABLE))
+            .withToken("admin", adminToken, List.of(Right.ADMIN), List.of(Principal.ALL_TABLES));
+    return new LookupEndpoint(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        IDENTITY,
+        null,
+        new TokenAuthorizer(new TokenStore(tokens)),
+        ticketKeys);
+  }
+
+  private void changeTicketKeys() {
+    ticketKeys.updateKeys(
+        new TicketKeys(ticketKey, List.of(TicketKey.generateKey(keyRandom), ticketKey)));
+  }
+
+  private void queryServer(LookupServer server, int lookupCount) throws IOException {
+    InetSocketAddress address = server.listen();
+    Disk disk = new Disk(0);
+    boolean supportsDirectIo = DirectFiles.probeDirectIo(binaryFile) == null;
+    try (OpenPartition text = server.openPartition(textFile, SPEC.buildId(), 0, disk, false);
+        OpenPartition binary = server.openPartition(binaryFile, SPEC.buildId(), 0, disk, false);
+        OpenPartition direct =
+            server.openPartition(binaryFile, SPEC.buildId(), 0, disk, supportsDirectIo);
+        BlockingConnection connection = new BlockingConnection(address)) {
+      server.setCatalog(
+          List.of(
+              createVersion(TEXT_VERSION, text),
+              createVersion(BINARY_VERSION, binary),
+              createVersion(DIRECT_IO_VERSION, direct)));
+      connection.sendFrames(new Hello(token, /* acceptsPending= */ true)::writeFrame);
+      connection.receiveFrame();
+      for (int sent = 0; sent < lookupCount; ) {
+        sent += exchangeBatch(connection);
+      }
+      if (server.acceptsDatagrams()) {
+        exchangeDatagrams(connection, address, lookupCount);
+      }
+    }
+  }
+
+  private static ServedVersion createVersion(int version, OpenPartition partition) {
+    return new ServedVersion(
+        TABLE,
+        version,
+        SPEC.buildId(),
+        SPEC.hashSeed(),
+        1,
+        Map.of(0, partition),
+        Long.MAX_VALUE,
+        0,
+        false);
+  }
+
+  private List<Map.Entry<byte[], byte[]>> createRecords(boolean isText) {
+    List<Map.Entry<byte[], byte[]>> created = new ArrayList<>();
     for (int i = 0; i < RECORD_COUNT; i++) {
-      records.add(
+      created.add(
           Map.entry(
               createBytes(16, isText),
               createBytes(i % LARGE_VALUE_INTERVAL == 0 ? 8192 : 34, isText)));
     }
-    Path directory = Files.createTempDirectory("flipstore-warm-up");
-    Path file = directory.resolve("partition");
-    try {
-      PartitionFiles.write(file, SPEC, records.subList(0, RECORD_COUNT * 2 / 3));
-      try (OpenPartition partition =
-              server.openPartition(file, SPEC.buildId(), 0, new Disk(0), false);
-          BlockingConnection connection = new BlockingConnection(address)) {
-        server.setCatalog(
-            List.of(
-                new ServedVersion(
-                    TABLE,
-                    1,
-                    SPEC.buildId(),
-                    SPEC.hashSeed(),
-                    1,
-                    Map.of(0, partition),
-                    Long.MAX_VALUE,
-                    0,
-                    false)));
-        connection.sendFrames(new Hello(token, /* acceptsPending= */ true)::writeFrame);
-        connection.receiveFrame();
-        for (int sent = 0; sent < lookupCount; ) {
-          sent += exchangeBatch(connection, records);
-        }
-        if (server.acceptsDatagrams()) {
-          exchangeDatagrams(connection, address, records, lookupCount);
-        }
-      }
-    } finally {
-      Files.deleteIfExists(file);
-      Files.delete(directory);
-    }
+    return created;
   }
 
-  private int exchangeBatch(BlockingConnection connection, List<Map.Entry<byte[], byte[]>> records)
-      throws IOException {
+  private int exchangeBatch(BlockingConnection connection) throws IOException {
     int depth = 1 + random.nextInt(MAX_PIPELINE_DEPTH);
-    connection.sendFrames(out -> writeLookups(out, records, depth));
+    connection.sendFrames(out -> writeLookups(out, depth));
     for (int answered = 0; answered < depth; ) {
       answered += countAnswers(connection.receiveFrame());
     }
@@ -173,10 +224,7 @@ final class WarmUp {
   }
 
   private void exchangeDatagrams(
-      BlockingConnection connection,
-      InetSocketAddress address,
-      List<Map.Entry<byte[], byte[]>> records,
-      int lookupCount)
+      BlockingConnection connection, InetSocketAddress address, int lookupCount)
       throws IOException {
     ArrayDeque<BlockingDatagramClient> clients = new ArrayDeque<>();
     try {
@@ -187,12 +235,13 @@ final class WarmUp {
         }
         if (round % OVERLOAD_INTERVAL == OVERLOAD_INTERVAL - 1) {
           clockStepNanos = OVERLOAD_CLOCK_STEP_NANOS;
-          exchangeRequests(clients, records, OVERLOAD_REQUEST_COUNT, MAX_PIPELINE_DEPTH);
+          exchangeRequests(clients, OVERLOAD_REQUEST_COUNT, MAX_PIPELINE_DEPTH);
           clockStepNanos = 0;
           clockOffsetNanos.addAndGet(RECOVERY_NANOS);
           clients.removeFirst().close();
+          changeTicketKeys();
         } else {
-          sent += exchangeRequests(clients, records, 1, 1);
+          sent += exchangeRequests(clients, 1, 1);
         }
       }
     } finally {
@@ -202,16 +251,11 @@ final class WarmUp {
 
   /** Sends {@code requestCount} requests of {@code depth} lookups from each client. */
   private int exchangeRequests(
-      Collection<BlockingDatagramClient> clients,
-      List<Map.Entry<byte[], byte[]>> records,
-      int requestCount,
-      int depth)
-      throws IOException {
+      Collection<BlockingDatagramClient> clients, int requestCount, int depth) throws IOException {
     List<Map.Entry<BlockingDatagramClient, byte[]>> requests = new ArrayList<>();
     for (BlockingDatagramClient client : clients) {
       for (int count = 0; count < requestCount; count++) {
-        requests.add(
-            Map.entry(client, client.sealRequest(out -> writeLookups(out, records, depth))));
+        requests.add(Map.entry(client, client.sealRequest(out -> writeLookups(out, depth))));
       }
     }
     for (Map.Entry<BlockingDatagramClient, byte[]> request : requests) {
@@ -230,7 +274,9 @@ final class WarmUp {
     return BootClock.readNanos() + clockOffsetNanos.addAndGet(clockStepNanos);
   }
 
-  private static Ticket requestTicket(BlockingConnection connection) throws IOException {
+  private Ticket requestTicket(BlockingConnection connection) throws IOException {
+    Hello hello = new Hello(random.nextBoolean() ? token : adminToken, /* acceptsPending= */ true);
+    connection.sendFrames(hello::writeFrame);
     connection.sendFrames(
         out -> Frames.writeHeader(out, FrameType.TICKET_REQUEST, Frames.CONNECTION_REQUEST_ID, 0));
     ByteBuf frame;
@@ -249,9 +295,17 @@ final class WarmUp {
     return count;
   }
 
-  private void writeLookups(ByteBuf out, List<Map.Entry<byte[], byte[]>> records, int depth) {
+  private void writeLookups(ByteBuf out, int depth) {
     for (int i = 1; i <= depth; i++) {
-      long version = random.nextInt(100) == 0 ? 2 : 1; // Version 2 gets an error.
+      int percent = random.nextInt(100);
+      int version =
+          switch (percent) {
+            case 0 -> UNKNOWN_VERSION;
+            case 1, 2 -> DIRECT_IO_VERSION;
+            default -> percent % 2 == 0 ? TEXT_VERSION : BINARY_VERSION;
+          };
+      List<Map.Entry<byte[], byte[]>> records =
+          version == TEXT_VERSION ? textRecords : binaryRecords;
       Frames.writeTimedLookup(
           out,
           i,

@@ -92,6 +92,24 @@ class BuildCommandsTest {
   }
 
   @Test
+  void exportWritesTheLiveBuild() throws Exception {
+    CLUSTER.runCommand("push", "exported", input).assertSuccess();
+    Path csv = directory.resolve("rows.csv");
+    Path parquet = directory.resolve("rows.parquet");
+
+    CLUSTER.runCommand("export", "exported", "--output", csv).assertSuccess();
+    CLUSTER.runCommand("export", "exported", "--output", parquet).assertSuccess();
+
+    assertThat(Files.readAllLines(csv))
+        .startsWith("key,value")
+        .containsExactlyInAnyOrder("key,value", "a,1", "b,22", "c,");
+    assertThat(parquet).isNotEmptyFile();
+    CLUSTER
+        .runCommand("export", "exported", "--output", directory.resolve("rows.txt"))
+        .assertExitCode(2);
+  }
+
+  @Test
   void installedLibrariesDecompressGzipAndZstd() throws Exception {
     try (OutputStream gzip =
             new GZIPOutputStream(Files.newOutputStream(directory.resolve("a.csv.gz")));

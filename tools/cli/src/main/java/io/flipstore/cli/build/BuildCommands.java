@@ -5,7 +5,12 @@ import java.util.List;
 /** The top-level commands of this package. */
 public final class BuildCommands {
   public static final List<Class<?>> COMMANDS =
-      List.of(BuildCommand.class, VerifyCommand.class, InspectCommand.class, DiffCommand.class);
+      List.of(
+          BuildCommand.class,
+          VerifyCommand.class,
+          InspectCommand.class,
+          DiffCommand.class,
+          ExportCommand.class);
 
   private BuildCommands() {}
 }

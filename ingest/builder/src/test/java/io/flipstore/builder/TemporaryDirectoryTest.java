@@ -34,7 +34,12 @@ class TemporaryDirectoryTest {
               return super.putFileIfAbsent(key, file, sha256);
             }
           };
-      BuildSettings settings = BuildSettings.DEFAULTS.withTemporaryDirectory(Path.of(arguments[0]));
+      // With more partitions, the kill could fall between creating and unlinking a later one's
+      // file.
+      BuildSettings settings =
+          BuildSettings.DEFAULTS
+              .withTemporaryDirectory(Path.of(arguments[0]))
+              .withPartitionCount(1);
       TableBuilder builder = new TableBuilder(store, settings, BuildProgress.NONE);
       ListSource source = new ListSource(ListSource.generateRecords(10_000));
       builder.build("table", source);

@@ -162,7 +162,9 @@ class ZoneScenarioTest extends ScenarioFixture {
 
     VersionStatus status = getReconciler().getVersionStatus(TABLE, version);
     assertThat(status.reason()).contains("most servers of a zone are unresponsive");
-    assertThat(status.timings().estimatedRemainingMillis()).isGreaterThan(20 * MINUTE_MILLIS);
+    assertThat(status.timings().estimatedRemainingMillis())
+        .isGreaterThan(20 * MINUTE_MILLIS)
+        .isLessThan(status.timings().deadlineRemainingMillis());
   }
 
   private ZoneStatus findZone(String name) {

@@ -201,7 +201,9 @@ public final class SwapProgress {
     long deadlineMillis =
         requireNonNullElse(findDeadlineRemainingMillis(version), cluster.timing.deadlineMillis);
     if (version.isAwaitingZoneMajority()) {
-      return deadlineMillis;
+      // The wait ends with the leases on the previous version.
+      return Math.clamp(
+          LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis, 0, deadlineMillis);
     }
     List<Placement> placements = getPlacements(version);
     ToLongFunction<Server> bytesPerSecond = rates.estimateRates();

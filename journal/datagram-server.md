@@ -20,14 +20,18 @@ A server had to answer encrypted datagrams with the same read path as its connec
 
 ## CPU per lookup
 Microseconds of the whole process, with one loop, 200 clients, no pipelining and 30% absent keys: `bench server-cpu`, as in `SERVERS='flipstore-tls flipstore-udp' compare-peers`, but with 10 million and 20,000 keys.
-Both transports ran alternately against one server, on three cores of a busy shared machine. Each figure is one run of 3 s.
+Both transports ran alternately against one server, on three cores of a busy shared machine. Each figure is one run of 2.5 s.
 
 | | 1,500/s | 15,000/s | Saturated |
 |---|---|---|---|
-| Cached, UDP | 57 | 18 | 5.9 |
-| Cached, TLS | 84 | 19 | 14.5 |
-| Uncached, UDP | 82 | 33 | 12.7 |
-| Uncached, TLS | 103 | 39 | 18.1 |
+| Cached, UDP | 100, 59, 50 | 24, 17, 18 | 6.0, 7.8, 6.3 |
+| Cached, TLS | 102, 66, 73 | 23, 21, 20 | 10.8, 9.5, 10.9 |
+| Uncached, UDP | 91, 66, 93 | 32, 31, 30 | 12.2, 10.0, 13.0 |
+| Uncached, TLS | 81, 80, 82 | 30, 26, 26 | 15.8, 16.5, 17.1 |
+
+**Datagrams clearly win only at saturation**, by 1.7 times cached and 1.4 times uncached. At real rates, these runs show no clear difference.
+At 15,000/s the cold TLS generator was late (p50 2 to 3 ms, against at most 0.15 ms) and sent in bursts, which saves the server wake-ups.
+An earlier single round had UDP ahead everywhere: 57, 18 and 5.9 against 84, 19 and 14.5 cached, and 82, 33 and 12.7 against 103, 39 and 18.1 uncached.
 
 At real rates, the kernel takes 66 to 71% of the loop's time. Waking up is 21 to 27%, and notifying the virtual disk 18%. Java takes 24 to 30%.
 A cached lookup makes three system calls: `epoll_pwait2`, `recvmmsg` and `sendmmsg`. A disk read adds `io_uring_enter` and a second wait, and used to add a second `io_uring_enter`, which is now skipped if the completion is already there. That gain is below the noise.

@@ -28,6 +28,9 @@ public final class BuildComparer {
   private static final int MAX_LOOKUP_COUNT = 2_000;
   private static final long MAX_SAMPLE_BYTES = 32 << 20;
 
+  /** Lookups wait for the bucket, so their threads are limited by memory and not by cores. */
+  private static final int MAX_LOOKUP_THREAD_COUNT = 32;
+
   /** Receives a sampled record, and the value of its key in the other build. */
   @FunctionalInterface
   private interface LookupConsumer {
@@ -38,6 +41,7 @@ public final class BuildComparer {
   private final Manifest oldBuild;
   private final Manifest newBuild;
   private final BuildSettings settings;
+  private final int lookupThreadCount;
   private final BuildProgress progress;
 
   /** Uses the threads, memory and temporary directory of {@code settings}. */
@@ -51,6 +55,11 @@ public final class BuildComparer {
     this.oldBuild = oldBuild;
     this.newBuild = newBuild;
     this.settings = settings.reserveRecordMemory(Limits.MAX_VALUE_BYTES);
+    lookupThreadCount =
+        settings
+            .withThreadCount(MAX_LOOKUP_THREAD_COUNT)
+            .reserveRecordMemory(Limits.MAX_VALUE_BYTES)
+            .getWorkerCount();
     this.progress = progress;
   }
 
@@ -208,9 +217,9 @@ public final class BuildComparer {
     List<Map.Entry<Integer, List<HashedRecord>>> groups =
         List.copyOf(recordsByPartition.entrySet());
     BuildInspector inspector = new BuildInspector(store, build);
-    runPhase(
-        phase,
+    Workers.processIndexes(
         groups.size(),
+        lookupThreadCount,
         () ->
             index -> {
               try (PartitionReader reader = inspector.openPartition(groups.get(index).getKey())) {
@@ -218,7 +227,8 @@ public final class BuildComparer {
                   consumer.acceptLookup(record, reader.get(record.getKey()));
                 }
               }
-            });
+            },
+        fraction -> progress.reportProgress(phase, fraction));
   }
 
   private void runPhase(Phase phase, int indexCount, Supplier<Workers.IndexWorker> workers)

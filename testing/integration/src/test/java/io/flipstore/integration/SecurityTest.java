@@ -18,6 +18,7 @@ import io.flipstore.localcluster.LocalNode;
 import io.flipstore.localcluster.NodeRole;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.BufferedReader;
@@ -213,6 +214,26 @@ class SecurityTest {
       waitForTokenStatus(oldTokenFile, 401);
 
       assertThat(client.get("cookies", KEY).isPresent()).isTrue();
+    }
+  }
+
+  @Test
+  void failsNoLookupWhenATokenIsRevokedDirectlyAfterItsRotation() throws Exception {
+    Path tokenFile = createToken("rotated-0", "read", "cookies");
+    Path acceptedTokensFile = nodes.getDirectory().resolve("tokens.yaml");
+    try (FlipstoreClient client = CLUSTER.prepareClient("a").tokenFile(tokenFile).build()) {
+      for (int index = 1; index <= 3; index++) {
+        Path nextTokenFile = createToken("rotated-" + index, "read", "cookies");
+        Files.move(nextTokenFile, tokenFile, StandardCopyOption.ATOMIC_MOVE);
+        TokenSet.load(acceptedTokensFile)
+            .withoutToken("rotated-" + (index - 1))
+            .write(acceptedTokensFile);
+
+        for (int count = 0; count < 150; count++) {
+          assertThat(client.get("cookies", KEY).isPresent()).isTrue();
+          Thread.sleep(10);
+        }
+      }
     }
   }
 

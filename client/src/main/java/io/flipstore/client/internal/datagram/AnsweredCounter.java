@@ -17,12 +17,17 @@ final class AnsweredCounter {
   private long highestNanos;
 
   void recordAnswer(long counter, long nowNanos) {
+    settleCandidate(nowNanos);
     if (counter > highestCounter) {
-      settleCandidate(nowNanos);
       highestCounter = counter;
       highestNanos = nowNanos;
       settleCandidate(nowNanos);
     }
+  }
+
+  /** Tests the counter as of the last answer, since a server may have been paused after it. */
+  boolean wasAboveAtLastAnswer(long counter) {
+    return settledCounter > counter;
   }
 
   boolean isAbove(long counter, long nowNanos) {

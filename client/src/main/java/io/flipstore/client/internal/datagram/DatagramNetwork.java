@@ -36,8 +36,9 @@ public interface DatagramNetwork {
   void resolveAddresses(List<String> addresses, ObjLongConsumer<List<InetSocketAddress>> callback);
 
   /**
-   * Starts a TCP connection and resets it at once. {@code callback} gets whether the host refused
-   * it, or is never called if the host does not reply.
+   * Starts a TCP connection that carries nothing. {@code callback} gets whether the host refused
+   * it, or is never called if the host does not reply. A killed process keeps its port while it
+   * frees its memory, so the connection is held for a while, and repeated if the host closes it.
    */
   void probeTcpPort(InetSocketAddress address, ObjLongConsumer<Boolean> callback);
 

@@ -23,8 +23,8 @@ public final class DatagramPath {
     /** Reports an authenticated datagram, before its frames. */
     void onReply(long nowNanos);
 
-    /** Reports a frame with request id 0. */
-    void onSignalFrame(ByteBuf in, int frameIndex, long nowNanos);
+    /** Reports a frame with request id 0, in the reply to a request with {@code ticket}. */
+    void onSignalFrame(Ticket ticket, ByteBuf in, int frameIndex, long nowNanos);
 
     /** Reports that the server may have been unable to authenticate {@code ticket}. */
     void onHint(Ticket ticket, long nowNanos);

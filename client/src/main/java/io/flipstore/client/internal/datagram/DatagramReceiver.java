@@ -76,7 +76,7 @@ final class DatagramReceiver {
     if (Frames.getType(frames, frameIndex) == FrameType.PENDING) {
       sentRequests.recordPending(request, nowNanos);
     } else if (index == Frames.CONNECTION_REQUEST_ID - 1) {
-      listener.onSignalFrame(frames, frameIndex, nowNanos);
+      listener.onSignalFrame(request.ticket, frames, frameIndex, nowNanos);
     } else if (index >= 0 && index < request.lookups.length) {
       PendingLookup lookup = request.lookups[index];
       if (lookup != null) {

@@ -131,6 +131,9 @@ final class SentRequests {
   void removeAbandonedRequests(long ageNanos, long nowNanos) {
     for (SentRequest request; (request = abandoned.pollExpired(ageNanos, nowNanos)) != null; ) {
       removeRequest(request);
+      if (request.path.answered.isAbove(request.counter, nowNanos)) {
+        lastLossNanos = nowNanos;
+      }
       for (PendingLookup lookup : request.listWaitingLookups()) {
         request.path.endLookup(lookup, nowNanos);
       }
@@ -145,10 +148,10 @@ final class SentRequests {
 
   private void checkRequest(SentRequest request, long nowNanos) {
     DatagramPath path = request.path;
-    boolean isLost = path.answered.isAbove(request.counter, nowNanos);
+    boolean isLost = path.answered.wasAboveAtLastAnswer(request.counter);
     boolean isOvertaken = answered.isAbove(request.counter, nowNanos);
     // The evidence may still be on its way. It frees window slots, and finds a silent server.
-    boolean needsCheck = !isLost && nowNanos - request.sentNanos < 2 * getLossTimeoutNanos();
+    boolean needsCheck = !isLost && nowNanos - request.sentNanos < 3 * getLossTimeoutNanos();
     abandoned.startTimer(request, nowNanos);
     if (isLost) {
       lastLossNanos = nowNanos;

@@ -266,9 +266,7 @@ public final class ConnectionPool {
     handshakeDurationNanos = Math.min(durationNanos, MIN_REPLY_TIMEOUT_NANOS);
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     recordRecovery();
-    if (selector.isDeciding()) {
-      selector.pollState(nowNanos);
-    }
+    selector.recordHandshake(nowNanos);
   }
 
   /** Records that a reconnect or a ping has reached its server. */

@@ -7,10 +7,10 @@ import io.flipstore.client.internal.datagram.DatagramPath;
 import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.routing.ServerState;
-import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The datagram side of an {@link Endpoint}. UDP reports neither a failure nor a recovery, so this
@@ -40,6 +40,7 @@ final class DatagramLink implements DatagramPath.Listener {
   private final TransportSelector selector;
   private long lastReplyNanos;
   private long lastSendNanos;
+  private @Nullable Ticket refusedTicket;
   private int hintCount;
   private boolean isProbeQueued;
   private int probeCount;
@@ -57,6 +58,7 @@ final class DatagramLink implements DatagramPath.Listener {
   /** Returns whether lookups that fit use it. */
   boolean isUsable() {
     return selector.hasTicket()
+        && (refusedTicket == null || !selector.isCurrentTicket(refusedTicket))
         && (pool.settings.transport() == ClientTransport.UDP
             || !(scope.isBlocked
                 || endpoint.group.datagrams.isBlocked
@@ -167,6 +169,7 @@ final class DatagramLink implements DatagramPath.Listener {
   public void onReply(long nowNanos) {
     lastReplyNanos = nowNanos;
     hintCount = 0;
+    refusedTicket = null;
     isGoingAway = false;
     portState = PortProber.State.UNKNOWN;
     if (!isUsable()) {
@@ -190,15 +193,11 @@ final class DatagramLink implements DatagramPath.Listener {
   }
 
   @Override
-  public void onSignalFrame(ByteBuf in, int frameIndex, long nowNanos) {
+  public void onSignalFrame(Ticket ticket, ByteBuf in, int frameIndex, long nowNanos) {
     switch (Frames.getType(in, frameIndex)) {
       case LOAD -> endpoint.load.readPayload(Frames.slicePayload(in, frameIndex), nowNanos);
       case GOAWAY -> isGoingAway = true;
-      case ERROR ->
-          endpoint.recordDatagramFailure(
-              ConnectionFailure.fromError(
-                  ErrorReply.readPayload(Frames.slicePayload(in, frameIndex))),
-              nowNanos);
+      case ERROR -> handleRefusedToken(ticket, nowNanos);
       case PONG -> endWaitIfIdle();
       default -> {} // A signal of a later release.
     }
@@ -235,6 +234,17 @@ final class DatagramLink implements DatagramPath.Listener {
   public void onUnknownHost(long nowNanos) {
     endpoint.recordDatagramFailure(
         new ConnectionFailure("cannot resolve the host name", false), nowNanos);
+  }
+
+  /**
+   * A connection rereads the token file first, so it gives the verdict on the current token. It
+   * also supplies that token's ticket.
+   */
+  private void handleRefusedToken(Ticket ticket, long nowNanos) {
+    refusedTicket = ticket;
+    scope.resetWait();
+    endpoint.markTokenRefused();
+    endLookups(nowNanos);
   }
 
   /** A server that answers pings, but keeps lookups waiting, must stay ejected. */

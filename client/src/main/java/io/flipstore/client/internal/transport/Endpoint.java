@@ -6,6 +6,7 @@ import io.flipstore.client.internal.transport.FallbackGroups.Rank;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LoadSignal;
 import java.util.concurrent.TimeUnit;
@@ -320,6 +321,11 @@ public final class Endpoint {
       // The lookups on the previous link are hedged, or repeated there until they end.
       link = server == null ? null : new DatagramLink(this, clusterId, server.id(), pool, nowNanos);
     }
+  }
+
+  /** Makes the next connection reread the token file. */
+  void markTokenRefused() {
+    lastFailure = new ConnectionFailure(ErrorCode.UNAUTHENTICATED.toString(), true);
   }
 
   void readmitServer() {

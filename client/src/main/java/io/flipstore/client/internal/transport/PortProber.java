@@ -84,7 +84,7 @@ final class PortProber {
     network.probeTcpPort(
         address,
         (isRefused, nowNanos) -> {
-          if (link.portState != State.TCP_PROBED) {
+          if (link.portState.compareTo(State.TCP_PROBED) < 0) {
             return; // The server has replied since.
           }
           if (isRefused) {

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
@@ -29,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.net.PortUnreachableException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +120,11 @@ public final class SocketNetwork implements DatagramNetwork {
 
   @Override
   public void probeTcpPort(InetSocketAddress address, ObjLongConsumer<Boolean> callback) {
+    probeTcpPort(address, /* repeatCount= */ 2, callback);
+  }
+
+  private void probeTcpPort(
+      InetSocketAddress address, int repeatCount, ObjLongConsumer<Boolean> callback) {
     ChannelFuture connected =
         new Bootstrap()
             .group(eventLoop)
@@ -127,17 +132,26 @@ public final class SocketNetwork implements DatagramNetwork {
             .disableResolver()
             .option(ChannelOption.SO_LINGER, 0)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, PROBE_TIMEOUT_MILLIS)
-            .handler(new ChannelInboundHandlerAdapter())
+            .handler(new TcpProbeHandler())
             .connect(address);
     connected.addListener(result -> {
-      boolean isRefused =
-          result.cause() instanceof ConnectException
-              && !(result.cause() instanceof ConnectTimeoutException);
       if (result.isSuccess()) {
-        connected.channel().close();
-      }
-      if (result.isSuccess() || isRefused) {
-        eventLoop.execute(() -> runCallback(callback, isRefused));
+        Future<?> timeout =
+            eventLoop.schedule(
+                () -> connected.channel().close(), PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        connected
+            .channel()
+            .closeFuture()
+            .addListener(unused -> {
+              // The timeout cannot be cancelled while it runs, so this is a close by the host.
+              if (timeout.cancel(false) && repeatCount > 0 && !isClosed) {
+                probeTcpPort(address, repeatCount - 1, callback);
+              }
+            });
+        eventLoop.execute(() -> runCallback(callback, false));
+      } else if (result.cause() instanceof ConnectException
+          && !(result.cause() instanceof ConnectTimeoutException)) {
+        eventLoop.execute(() -> runCallback(callback, true));
       }
     });
   }
@@ -177,6 +191,16 @@ public final class SocketNetwork implements DatagramNetwork {
       } catch (Throwable e) {
         receiver.onFailure(e);
       }
+    }
+  }
+
+  private static final class TcpProbeHandler extends SimpleChannelInboundHandler<Object> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object message) {}
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      context.close();
     }
   }
 

@@ -105,9 +105,13 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   }
 
   /** Returns whether {@code suspect} has been replaced already, or will be soon. */
-  @SuppressWarnings("ReferenceEquality") // A renewal gives a new instance.
   boolean tryReplaceTicket(Ticket suspect, long nowNanos) {
-    return suspect != getTransport().getTicket() || tickets.tryRenewEarly(nowNanos);
+    return !isCurrentTicket(suspect) || tickets.tryRenewEarly(nowNanos);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A renewal gives a new instance.
+  boolean isCurrentTicket(Ticket ticket) {
+    return ticket == getTransport().getTicket();
   }
 
   void recordReply() {
@@ -130,6 +134,15 @@ final class TransportSelector implements DatagramNetwork.Receiver {
         link.endpoint.readmitServer();
         link.endLookups(nowNanos);
       }
+    }
+  }
+
+  /** A new connection may be the first that can supply a ticket, or one for a new token. */
+  void recordHandshake(long nowNanos) {
+    if (isDeciding()) {
+      pollState(nowNanos);
+    } else if (!links.isEmpty()) {
+      tickets.requestTicketIfDue(nowNanos);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.flipstore.client.internal.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.client.internal.datagram.DatagramNetwork;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -75,6 +77,22 @@ class SocketNetworkTest implements DatagramNetwork.Receiver {
           () -> network.probeTcpPort(closed, (isRefused, unused) -> events.add(isRefused)));
       assertThat(takeEvent()).isEqualTo(true);
     }
+  }
+
+  @Test
+  void reportsAPortThatClosesAfterItsProbeHasConnected() throws Exception {
+    // The probe is held for a limited time, which a busy machine can exceed.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          try (ServerSocket listener = new ServerSocket(0, 1, LOOPBACK)) {
+            InetSocketAddress address = new InetSocketAddress(LOOPBACK, listener.getLocalPort());
+            loops.execute(
+                () -> network.probeTcpPort(address, (isRefused, unused) -> events.add(isRefused)));
+            assertThat(takeEvent()).isEqualTo(false);
+          }
+          return Objects.equals(events.poll(5, TimeUnit.SECONDS), true);
+        });
   }
 
   @Test

@@ -87,3 +87,134 @@ The echoes are unencrypted, and UDP's large lead at 2 million/s is one run. So d
 
 The generator's cores and the delay line were saturated in every swap. Each load JVM holds 667 clients, and each of those decodes every routing update. In a lighter run, a JVM with one
 client had a swap p99 of 4 to 5 ms beside such JVMs' 18 to 23. So a result needs one-client JVMs beside the packed ones.
+
+## ce00b333: datagrams, group health, the bounded canary, the routing view and the new pacer
+
+**2,767 of 165 million lookups failed (0.0017%), and none was wrong.** The same commit with `client.transport=tcp`, on the same machines, failed 3.9 million.
+The set-up is the scenario `full-size` with `generations=3` and 18 bucket machines. Each transport had one run, datagrams first, and each began with new server and client JVMs.
+These machines were worse than those above: the hypervisor withheld 17 to 25% of their time, against 6%, and the echo's p99 was 48 ms, against 10 to 16. So compare within this section.
+The UDP echo is the limit: it has the same clients and rate, and no encryption, disk or hedge. It lasted 15 s, in which steal time was at its highest.
+
+### Lookups as datagrams
+Latencies are in ms.
+
+| Period | Typical p50 / p90 / p99 | Worst host's p99 | Worst zone and window, p99 | One-client JVMs, typical | Failed | Wrong | Cross-zone | Requests per lookup | Packets per lookup | Connections per client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| echo, 15 s | 5.12 / 19.2 / 48.4 | 244 | 116 | 5.28 / 19.5 / 50.2 | 0 | 0 |  |  | 2.00 |  |
+| start, 40 s | 5.79 / 17.2 / 38.4 | 1130 | 471 | 6.40 / 17.7 / 42.0 | 1784 (0.0118%) | 0 | 13.5% | 1.048 | 2.14 | 3.0 |
+| steady, 40 s | 4.13 / 13.2 / 30.0 | 532 | 194 | 4.26 / 13.1 / 29.6 | 96 (0.0005%) | 0 | 12.5% | 1.054 | 2.13 | 3.0 |
+| swap, 170 s | 6.40 / 19.6 / 44.8 | 516 | 274 | 6.46 / 18.9 / 42.0 | 580 (0.0007%) | 0 | 16.7% | 1.064 | 2.16 | 2.9 |
+| host-killed, 20 s | 7.10 / 20.4 / 75.3 | 725 | 281 | 7.23 / 18.9 / 56.6 | 79 (0.0008%) | 0 | 11.9% | 1.041 | 2.12 | 2.9 |
+| host-paused, 20 s | 5.86 / 15.2 / 33.8 | 311 | 141 | 5.86 / 14.6 / 34.0 | 0 | 0 | 13.6% | 1.056 | 2.13 | 2.9 |
+| zone-killed, 40 s | 6.91 / 20.1 / 63.5 | 684 | 375 | 6.82 / 18.6 / 59.4 | 228 (0.0011%) | 0 | 40.9% | 1.132 | 2.25 | 2.7 |
+| recovery, 10 s | 6.18 / 16.1 / 37.1 | 213 | 100 | 6.11 / 16.2 / 39.2 | 0 | 0 | 18.9% | 1.079 | 2.20 | 3.1 |
+
+### Lookups over TCP
+| Period | Typical p50 / p90 / p99 | Worst host's p99 | Worst zone and window, p99 | One-client JVMs, typical | Failed | Wrong | Cross-zone | Requests per lookup | Packets per lookup | Connections per client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start, 40 s | 18.9 / 399 / inf | inf | inf | 11.7 / 42.0 / 138 | 1582315 (10.4495%) | 0 | 6.9% | 1.018 | 3.20 | 176.7 |
+| steady, 40 s | 6.69 / 20.9 / 49.7 | inf | inf | 6.69 / 19.8 / 46.8 | 127595 (0.6378%) | 0 | 11.3% | 1.036 | 3.30 | 244.6 |
+| swap, 150 s | 15.7 / 102 / 1090 | inf | inf | 14.7 / 68.6 / 436 | 1839940 (2.4531%) | 0 | 21.7% | 1.048 | 3.78 | 293.0 |
+| host-killed, 20 s | 9.54 / 47.4 / 187 | inf | inf | 7.87 / 25.5 / 75.8 | 24814 (0.2481%) | 0 | 10.0% | 1.029 | 3.37 | 295.0 |
+| host-paused, 20 s | 8.16 / 25.5 / 61.4 | inf | inf | 7.87 / 22.8 / 56.1 | 39122 (0.3914%) | 0 | 10.2% | 1.036 | 3.34 | 295.1 |
+| zone-killed, 40 s | 15.0 / 70.1 / 422 | inf | inf | 12.5 / 41.5 / 153 | 180611 (0.9047%) | 0 | 42.5% | 1.040 | 3.59 | 201.6 |
+| recovery, 10 s | 20.4 / 67.1 / 191 | inf | inf | 15.7 / 54.0 / 174 | 80320 (1.5996%) | 0 | 41.2% | 1.060 | 3.70 | 211.7 |
+
+### The swap: 161 s, against a limit of 47
+The limit is as above: 304 GB at the 6.5 GB/s that such a bucket reached. The pacer now trades length for latency, and the deadline allowed 1,800 s.
+
+| Seconds | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| From the publish until downloaded (300 servers) | 69 | 105 | 155 | 50 |
+| From the publish until live (20 tables) | 89 | 142 | 161 | 19 |
+| In the phase checks (20 tables) | 8 | 8 | 8 | 0 |
+| In the phase admission (20 tables) | 2 | 4 | 4 | 0 |
+| In the phase download (20 tables) | 74 | 125 | 142 | 18 |
+| In the phase canary (20 tables) | 3 | 3 | 3 | 0 |
+| In the phase flip (20 tables) | 1 | 1 | 2 | 1 |
+| In the phase drain (20 tables) | 1 | 1 | 2 | 1 |
+
+| % of the cores of 60 hosts: server | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Server loops | 7.3 | 17.7 | 18.6 | 17.1 | 17.9 | 18.1 | 18.6 | 19.1 | 16.6 |
+| JIT | 1.1 | 13.3 | 1.0 | 5.4 | 5.4 | 1.3 | 10.2 | 11.7 | 7.2 |
+| GC | 1.6 | 1.1 | 0.9 | 1.0 | 1.0 | 0.8 | 1.3 | 1.3 | 1.0 |
+| Transfers | 0.1 | 0.1 | 0.1 | 4.5 | 0.7 | 0.1 | 0.7 | 0.3 | 7.0 |
+| Warming | 0.4 | 0.3 | 0.3 | 1.4 | 0.3 | 0.3 | 0.3 | 0.4 | 1.6 |
+| Canary | 0.2 | 0.1 | 0.1 | 0.8 | 0.1 | 0.1 | 0.1 | 0.2 | 0.8 |
+| Rest of JVM | 1.5 | 2.5 | 2.2 | 3.6 | 3.2 | 2.6 | 8.3 | 3.8 | 3.9 |
+| Outside the JVMs | 18.9 | 16.2 | 20.3 | 21.8 | 19.8 | 19.4 | 18.8 | 19.4 | 23.3 |
+| Steal | 25.2 | 17.0 | 18.3 | 17.2 | 17.3 | 20.9 | 13.7 | 16.7 | 15.9 |
+| Idle | 42.5 | 30.5 | 37.7 | 25.6 | 33.4 | 35.8 | 27.1 | 26.3 | 21.1 |
+| TCP connects/s | 0 | 17 | 0 | 77 | 9 | 1 | 24 | 3 | 124 |
+| TCP accepts/s | 0 | 250 | 162 | 265 | 139 | 219 | 823 | 345 | 297 |
+| UDP buffer drops/s | 0 | 0 | 0 | 3 | 0 | 0 | 0 | 0 | 4 |
+
+| % of the cores of 45 hosts: load | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client | 12.4 | 24.5 | 26.3 | 27.0 | 26.9 | 26.6 | 29.3 | 28.3 | 27.3 |
+| Generator | 6.9 | 5.1 | 5.6 | 5.4 | 5.1 | 5.3 | 4.9 | 5.2 | 5.3 |
+| JIT | 1.7 | 17.1 | 2.2 | 2.4 | 5.1 | 2.7 | 5.7 | 1.9 | 3.2 |
+| Outside the JVMs | 19.1 | 18.7 | 21.7 | 21.3 | 20.2 | 20.2 | 21.8 | 21.8 | 21.8 |
+| Steal | 23.4 | 13.8 | 16.8 | 18.0 | 19.9 | 20.2 | 16.7 | 17.6 | 16.6 |
+| Idle | 35.1 | 18.2 | 26.2 | 24.4 | 21.4 | 24.0 | 20.1 | 24.1 | 24.2 |
+| TCP connects/s | 0 | 250 | 162 | 263 | 169 | 218 | 3132 | 346 | 294 |
+
+**Why the last were last.** They had the usual 1.0 GB. Four of the last six were on machines with 10 to 19% steal time and 17 to 21% idle time, and two on a machine with 35% idle time.
+The bucket was 60% idle. So they waited for their own pacers, which follow each server's lookup delay. This commit does not yet move a swap's last downloads (c363372a).
+
+### What this says
+1. **Connections were the outage.** With TCP, a zone's loss still caused 29,000 connection attempts a second, and the swap took idle time down to 6%. Datagrams need 2.1 packets per lookup where TCP needs 3.3 to 3.8.
+2. **The remaining failures follow the slowest client machines.** Nearly all were timeouts in the zone of the worst machine, whose p99 was 500 to 1,100 ms. On that machine the echo was not the worst, so the client's CPU time, 95 us per lookup against the echo's 45, decides.
+3. **The swap raised the typical p99 by half** (30 to 45 ms; the goal is a quarter). Compilers took as much as the transfers, 7% of the cores each.
+4. **12% of the lookups crossed zones without a fault** (the goal is 1%). Counters in five load JVMs split that: 7% followed the servers' load signal, 5% avoided ejected servers, and 2% were hedges that won.
+   Group health caused none. f552eef3 keeps a pause from raising the load signal, and the run below has 7.5% in its calm periods.
+5. **A cold start still costs 13% of the server cores and 17% of the client cores** in compilers.
+
+A profile of one client JVM: 43% in system calls (half of that in being descheduled and woken), 9% in AES-GCM, 5% in choosing the replica, 3% in maintenance, and no other item above 3%.
+
+### 1,020 servers at a quarter of a core each (ae80c212)
+The scenario `full-size-1020-servers` on the same machines, one run. **0.75% of the lookups failed, against 58% on 0.4.0**, all of them before the end of the swap. None failed in the three faults that followed, the loss of a zone included.
+
+| Period | Typical p50 / p90 / p99 | Worst host's p99 | Worst zone and window, p99 | One-client JVMs, typical | Failed | Wrong | Cross-zone | Requests per lookup | Packets per lookup | Connections per client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| echo, 15 s | 6.37 / 38.4 / 252 | inf | inf | 6.46 / 38.9 / 238 | 221849 (2.9563%) | 0 |  |  | 2.02 |  |
+| start, 40 s | 65.5 / 259 / 840 | inf | inf | 37.1 / 132 / 537 | 425093 (2.8143%) | 0 | 23.7% | 1.161 | 2.35 | 3.1 |
+| steady, 40 s | 13.5 / 55.6 / 449 | inf | inf | 12.3 / 44.8 / 440 | 242985 (1.2106%) | 0 | 14.9% | 1.121 | 2.27 | 3.7 |
+| swap, 130 s | 15.0 / 54.5 / 463 | inf | inf | 13.8 / 47.1 / 453 | 418687 (0.6441%) | 0 | 15.1% | 1.117 | 2.26 | 4.4 |
+| host-killed, 20 s | 7.42 / 21.9 / 54.3 | 210 | 88.1 | 7.55 / 22.0 / 52.0 | 0 | 0 | 7.6% | 1.073 | 2.19 | 3.8 |
+| host-paused, 20 s | 6.56 / 18.8 / 44.8 | 191 | 88.6 | 6.66 / 18.4 / 44.8 | 0 | 0 | 7.5% | 1.094 | 2.24 | 3.9 |
+| zone-killed, 40 s | 8.58 / 26.2 / 67.1 | 252 | 169 | 8.26 / 25.3 / 62.0 | 0 | 0 | 41.0% | 1.179 | 2.35 | 3.2 |
+| recovery, 10 s | 5.89 / 16.6 / 40.2 | 172 | 86.0 | 5.89 / 16.6 / 41.5 | 0 | 0 | 39.7% | 1.158 | 2.28 | 3.3 |
+
+| Seconds | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| From the publish until downloaded (1020 servers) | 50 | 115 | 124 | 9 |
+| From the publish until live (20 tables) | 93 | 100 | 116 | 16 |
+| In the phase checks (20 tables) | 11 | 11 | 11 | 0 |
+| In the phase admission (20 tables) | 2 | 2 | 2 | 0 |
+| In the phase download (20 tables) | 67 | 76 | 91 | 15 |
+| In the phase canary (20 tables) | 4 | 5 | 5 | 0 |
+| In the phase flip (20 tables) | 4 | 5 | 5 | 0 |
+| In the phase drain (20 tables) | 7 | 7 | 9 | 2 |
+
+| % of the cores of 60 hosts: server | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Server loops | 7.6 | 31.8 | 28.9 | 22.0 | 23.7 | 24.5 | 19.2 | 23.9 | 21.7 |
+| JIT | 15.6 | 24.6 | 23.0 | 18.1 | 19.4 | 14.6 | 17.2 | 13.4 | 17.4 |
+| GC | 2.9 | 3.7 | 2.4 | 3.1 | 2.7 | 2.4 | 2.3 | 3.3 | 3.1 |
+| Transfers | 2.4 | 1.0 | 0.6 | 5.2 | 2.2 | 1.2 | 0.6 | 2.5 | 5.7 |
+| Warming | 1.1 | 0.9 | 0.9 | 1.2 | 0.9 | 1.0 | 0.6 | 1.0 | 1.2 |
+| Canary | 0.5 | 0.4 | 0.5 | 2.3 | 0.5 | 0.5 | 0.3 | 0.3 | 2.4 |
+| TLS handshakes | 0.0 | 0.3 | 0.3 | 0.5 | 0.2 | 0.2 | 0.2 | 0.1 | 0.5 |
+| Rest of JVM | 7.7 | 8.7 | 6.8 | 13.2 | 10.4 | 9.3 | 16.2 | 16.9 | 13.8 |
+| Outside the JVMs | 18.8 | 14.1 | 18.2 | 18.2 | 18.1 | 18.9 | 17.7 | 18.0 | 18.2 |
+| Steal | 15.3 | 11.0 | 11.6 | 11.7 | 11.7 | 12.3 | 10.6 | 8.8 | 11.8 |
+| Idle | 26.2 | 0.8 | 5.6 | 2.5 | 9.1 | 14.0 | 14.0 | 10.9 | 2.0 |
+| TCP connects/s | 97 | 80 | 8 | 203 | 91 | 12 | 30 | 25 | 226 |
+| TCP accepts/s | 0 | 583 | 470 | 483 | 313 | 324 | 1126 | 530 | 495 |
+| UDP buffer drops/s | 0 | 10667 | 14251 | 16026 | 968 | 416 | 539 | 0 | 17621 |
+
+Seventeen JVMs per machine compiled for the whole run, with 13 to 25% of the cores, and idle time was under 6% until the swap ended. The echo itself failed 3% beside them.
+Socket buffers dropped 11,000 to 16,000 datagrams a second in those periods, and `UnavailableException` was equally frequent in all zones. That suggests the three replicas of the hottest keys, which was not confirmed.
+Heartbeats, the routing relay and the delay probe took 9% of the cores.

@@ -43,3 +43,7 @@ The budget for connection attempts is still two buckets of 20 a second, and a lo
 - A model reviewing the datagrams found that a token revoked within a second of its rotation failed lookups, and that a killed process keeps its listener for 20 to 50 ms, so that a probe found it alive. Both are fixed ([review](datagram-review.md)).
 - With 2,001 cold clients, nine cold servers and no TLS on four cores, 74% and 52% of lookups failed in the first 20 and 30 s. TCP failed 6% and 0.4.0 8%, in one run each. Without TLS, only datagrams pay for encryption, and they need
   two more handshakes per client than the bootstrap. Stack traces of failures took 12% of the client's time, and are gone. The rest is not explained.
+
+## The second question for many machines
+Since ce00b333 the swap's last downloads move, a pause raises no load signal, servers warm up differently, and the bucket has a new retry policy. What do these change at full size,
+and does a zone whose servers are cut off, so that no port is refused, fail any lookup?

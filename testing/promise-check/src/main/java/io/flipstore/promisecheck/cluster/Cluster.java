@@ -129,12 +129,17 @@ public final class Cluster {
 
   /** Returns the sum of {@code flipstore_server_NAME} over the selected servers. */
   public long sumServerMetric(String name, String... selectors) {
+    return sumMetric("flipstore_server_" + name, selectors);
+  }
+
+  /** Returns the sum of a metric over the selected nodes. {@code name} may include its labels. */
+  public long sumMetric(String name, String... selectors) {
     Http http = configuration.createHttp();
-    Pattern sample = Pattern.compile("(?m)^flipstore_server_" + name + "(?:\\{.*})? (\\S+)$");
+    Pattern sample = Pattern.compile("(?m)^" + Pattern.quote(name) + "(?:\\{.*})? (\\S+)$");
     long sum = 0;
-    for (Node server : getNodes(selectors)) {
-      Matcher matcher = sample.matcher(http.fetchBody(server, "/metrics").orElse(""));
-      expectTrue(matcher.find(), "the metric " + name + " of " + server);
+    for (Node node : getNodes(selectors)) {
+      Matcher matcher = sample.matcher(http.fetchBody(node, "/metrics").orElse(""));
+      expectTrue(matcher.find(), "the metric " + name + " of " + node);
       sum += (long) Double.parseDouble(matcher.group(1));
     }
     return sum;
@@ -290,7 +295,18 @@ public final class Cluster {
         node -> network.limitBandwidth(node, kilobitsPerSecond));
   }
 
-  /** Ends all partitions and bandwidth limits. */
+  public void blockDatagrams() {
+    History.logStep("block UDP");
+    network.blockDatagrams();
+  }
+
+  /** Passes all UDP packets through {@code filter}. It needs {@code /dev/net/tun}. */
+  public void filterDatagrams(PacketRelay.Filter filter) {
+    History.logStep("filter UDP packets");
+    network.filterDatagrams(filter);
+  }
+
+  /** Ends all partitions, bandwidth limits and faults of UDP. */
   public void healNetwork() {
     History.logStep("heal the network");
     network.healFaults();

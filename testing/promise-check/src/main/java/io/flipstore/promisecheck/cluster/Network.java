@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each node a network namespace, and routes between them in the scenario's namespace. The
@@ -21,6 +22,7 @@ public final class Network {
 
   private final List<String> undoCommands = new ArrayList<>();
   private int hostCount;
+  private @Nullable PacketRelay relay;
 
   /** Requires that this process was started with {@link #getIsolationPrefix}. */
   Network() {
@@ -91,6 +93,38 @@ public final class Network {
     }
     runScript(rules.stream().map(rule -> "ip rule add " + rule).collect(Collectors.joining("\n")));
     rules.forEach(rule -> undoCommands.add("ip rule delete " + rule));
+  }
+
+  /**
+   * Drops every UDP packet, until {@link #healFaults}. A node sees only silence, and the scenario's
+   * own process gets an error from each send, as from a local firewall.
+   */
+  void blockDatagrams() {
+    runScript("ip rule add ipproto udp blackhole");
+    undoCommands.add("ip rule delete ipproto udp blackhole");
+  }
+
+  /** Passes every UDP packet through {@code filter}, until {@link #healFaults}. */
+  void filterDatagrams(PacketRelay.Filter filter) {
+    if (relay == null) {
+      relay = new PacketRelay();
+      // The rule for the relay must precede the local table, to get the packets for this process.
+      runScript(
+          """
+          ip link set RELAY up
+          ip route add default dev RELAY src ROUTER table 100
+          echo 1 > /proc/sys/net/ipv4/conf/RELAY/accept_local
+          for setting in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $setting; done
+          ip rule add priority 30 lookup local
+          ip rule delete priority 0
+          ip rule add priority 10 iif RELAY goto 30
+          """
+              .replace("RELAY", PacketRelay.INTERFACE_NAME)
+              .replace("ROUTER", ROUTER_HOST));
+    }
+    relay.setFilter(filter);
+    runScript("ip rule add priority 20 ipproto udp lookup 100");
+    undoCommands.add("ip rule delete priority 20");
   }
 
   /** Limits the traffic that {@code node} sends, until {@link #healFaults}. */

@@ -25,6 +25,7 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           ServerScenarios.class,
           DiskScenarios.class,
           NetworkScenarios.class,
+          DatagramScenarios.class,
           CoordinatorScenarios.class,
           IntegrityScenarios.class,
           RollbackScenarios.class,

@@ -16,20 +16,22 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Faults of UDP alone. None of them may fail a lookup. */
+/** Faults of UDP alone. Lookups may fail only between its complete loss and the fallback to TCP. */
 record DatagramScenarios(Cluster cluster, Operator operator, Load load) {
-  // The layout of a hint, as in docs/internals/protocol.md.
+  // The layout of datagrams, as in docs/internals/protocol.md.
+  private static final int TICKET_KEY_ID_OFFSET = 1 + Long.BYTES;
   private static final byte HINT_TYPE = (byte) 0xF3;
   private static final int TAG_BYTES = 16;
   private static final int HINT_BYTES = 1 + Long.BYTES + TAG_BYTES;
 
-  /** The client of the bulk batches starts while UDP is blocked. */
+  /** The client of the bulk batch starts while UDP is blocked. */
   @Scenario(hasTls = true)
   void blockDatagrams() {
     waitForGatewayMetric("datagram_servers", 3);
-    cluster.blockDatagrams();
-    waitForGatewayMetric("fallback_servers", 3);
+    expectFallback(cluster::blockDatagrams);
     load.getCallers().sendBulkBatches("a", 1, 0);
     operator.completeSwap(SECOND);
     load.expectServed(SECOND);
@@ -42,14 +44,13 @@ record DatagramScenarios(Cluster cluster, Operator operator, Load load) {
   void dropDatagramsInOneDirection() {
     for (boolean passesRequests : new boolean[] {true, false}) {
       waitForGatewayMetric("datagram_servers", 3);
-      cluster.filterDatagrams(
+      PacketRelay.Filter filter =
           (packet, relay) -> {
             if (packet.isRequest() == passesRequests) {
               relay.sendPacket(packet);
             }
-          });
-      waitForGatewayMetric("fallback_servers", 3);
-      load.expectServed(FIRST);
+          };
+      expectFallback(() -> cluster.filterDatagrams(filter));
       cluster.healNetwork();
     }
   }
@@ -67,12 +68,34 @@ record DatagramScenarios(Cluster cluster, Operator operator, Load load) {
     operator.completeSwap(THIRD);
     load.expectServed(THIRD);
     for (String reason : List.of("replay", "wrong_address", "invalid_ticket", "invalid_request")) {
-      String name = "datagrams_dropped_total{reason=\"" + reason + "\"}";
-      waitUntil("servers count " + name, () -> cluster.sumServerMetric(name, "server") > 0);
+      waitUntil("a server drops a packet as " + reason, () -> countDrops(reason) > 0);
     }
     expectTrue(
         cluster.sumMetric("flipstore_gateway_datagram_servers", "gateway") > 0,
         "the gateway to keep sending datagrams");
+  }
+
+  /** The deadline is also the period of the ticket keys, so the first tickets expire. */
+  @Scenario(hasTls = true, deadlineSeconds = 30, settings = "coordinator.ticket_key_period=1s")
+  void rotateTicketKeys() {
+    Set<Integer> keyIds = ConcurrentHashMap.newKeySet();
+    cluster.filterDatagrams(
+        (packet, relay) -> {
+          byte[] payload = packet.copyPayload();
+          if (packet.isRequest() && payload.length > HINT_BYTES) {
+            keyIds.add(ByteBuffer.wrap(payload).getInt(TICKET_KEY_ID_OFFSET));
+          }
+          relay.sendPacket(packet);
+        });
+    cluster.killNodes("coordinator");
+    cluster.startNodes("coordinator");
+    waitUntil(
+        "a ticket has expired",
+        cluster.getSwapDeadline().multipliedBy(6),
+        () -> countDrops("invalid_ticket") > 0);
+    load.expectServed(FIRST);
+    waitForGatewayMetric("datagram_servers", 3);
+    expectTrue(keyIds.size() > 1, "tickets under several keys, got " + keyIds);
   }
 
   /** Applies each of eight faults to 2% of the packets. */
@@ -111,6 +134,17 @@ record DatagramScenarios(Cluster cluster, Operator operator, Load load) {
         .put(request, 1, Long.BYTES)
         .put(request, request.length - TAG_BYTES, TAG_BYTES)
         .array();
+  }
+
+  private long countDrops(String reason) {
+    return cluster.sumServerMetric("datagrams_dropped_total{reason=\"" + reason + "\"}", "server");
+  }
+
+  private void expectFallback(Runnable fault) {
+    load.allowErrors();
+    fault.run();
+    waitForGatewayMetric("fallback_servers", 3);
+    load.expectRecovery(FIRST);
   }
 
   private void waitForGatewayMetric(String name, long expected) {

@@ -79,14 +79,13 @@ record DatagramScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(hasTls = true, deadlineSeconds = 30, settings = "coordinator.ticket_key_period=1s")
   void rotateTicketKeys() {
     Set<Integer> keyIds = ConcurrentHashMap.newKeySet();
-    cluster.filterDatagrams(
-        (packet, relay) -> {
-          byte[] payload = packet.copyPayload();
-          if (packet.isRequest() && payload.length > HINT_BYTES) {
-            keyIds.add(ByteBuffer.wrap(payload).getInt(TICKET_KEY_ID_OFFSET));
-          }
-          relay.sendPacket(packet);
-        });
+    cluster.filterDatagrams((packet, relay) -> {
+      byte[] payload = packet.copyPayload();
+      if (packet.isRequest() && payload.length > HINT_BYTES) {
+        keyIds.add(ByteBuffer.wrap(payload).getInt(TICKET_KEY_ID_OFFSET));
+      }
+      relay.sendPacket(packet);
+    });
     cluster.killNodes("coordinator");
     cluster.startNodes("coordinator");
     waitUntil(

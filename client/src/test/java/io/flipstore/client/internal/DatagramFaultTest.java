@@ -144,6 +144,18 @@ class DatagramFaultTest {
   }
 
   @Test
+  void opensNoMeshWhenItsFirstRoutingArrivesLate() {
+    QueueingModel model = new QueueingModel(ClientTransport.UDP, 1, 3, 100_000, 0);
+    model.clients.add(new ModelClient(model, "a"));
+    model.runUntil(model.nowNanos + 60_000 * MILLISECOND);
+    model.startClients(0);
+    model.runUntil(model.nowNanos + 100 * MILLISECOND);
+
+    assertHarmless(model.runLoad(LOAD, 1, 2));
+    assertThat(model.clients.get(0).handshakeCount).isOne();
+  }
+
+  @Test
   void decidesForConnectionsBeforeItsFirstLookupAndReturnsToDatagrams() {
     QueueingModel model = new QueueingModel(ClientTransport.UDP, 1, 3, 100_000, 0);
     model.servers.forEach(server -> server.blocksDatagrams = true);

@@ -58,11 +58,21 @@ final class DatagramLink implements DatagramPath.Listener {
   /** Returns whether lookups that fit use it. */
   boolean isUsable() {
     return selector.hasTicket()
-        && (refusedTicket == null || !selector.isCurrentTicket(refusedTicket))
+        && !isTicketRefused()
         && (pool.settings.transport() == ClientTransport.UDP
             || !(scope.isBlocked
                 || endpoint.group.datagrams.isBlocked
                 || selector.clusterScope.isBlocked));
+  }
+
+  /** Returns whether the server has refused the token of the current ticket. */
+  boolean isTicketRefused() {
+    return refusedTicket != null && selector.isCurrentTicket(refusedTicket);
+  }
+
+  /** Records that the server has accepted the client's token on a connection. */
+  void recordHandshake() {
+    refusedTicket = null;
   }
 
   long getNanosSinceReply(long nowNanos) {

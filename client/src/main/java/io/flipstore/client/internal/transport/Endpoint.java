@@ -369,6 +369,9 @@ public final class Endpoint {
   public void recordHandshake(long nowNanos) {
     recordReply(nowNanos);
     backoffNanos = MIN_BACKOFF_NANOS;
+    if (link != null) {
+      link.recordHandshake();
+    }
     pool.recordHandshake(nowNanos - connectStartNanos, nowNanos);
   }
 

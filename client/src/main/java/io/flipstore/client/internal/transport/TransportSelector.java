@@ -45,7 +45,7 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   private boolean hasDecided;
   private boolean hasReply;
   private boolean hasPingedUnconnectedServer;
-  private final long decisionDeadlineNanos;
+  private long decisionDeadlineNanos;
   private long lastPollNanos;
   private long nextRetryNanos;
   private int retryCount;
@@ -57,7 +57,6 @@ final class TransportSelector implements DatagramNetwork.Receiver {
     portProber = new PortProber(network, nowNanos);
     clusterScope.isBlocked = true;
     nextRetryNanos = nowNanos;
-    decisionDeadlineNanos = nowNanos + pool.settings.bootstrapTimeout().toNanos() / 2;
   }
 
   boolean hasTicket() {
@@ -78,6 +77,9 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   }
 
   void setLinks(List<DatagramLink> newLinks, long nowNanos) {
+    if (links.isEmpty()) {
+      decisionDeadlineNanos = nowNanos + pool.settings.bootstrapTimeout().toNanos() / 2;
+    }
     links = newLinks;
     resolveNewAddresses();
     pollState(nowNanos);
@@ -156,7 +158,8 @@ final class TransportSelector implements DatagramNetwork.Receiver {
     transport.removeAbandonedRequests(pool.replyTimeoutNanos, nowNanos);
     if (hasDecided && nowNanos - nextRetryNanos >= 0) {
       nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-      List<DatagramLink> blocked = links.stream().filter(link -> !link.isUsable()).toList();
+      List<DatagramLink> blocked =
+          links.stream().filter(link -> !link.isUsable() && !link.isTicketRefused()).toList();
       if (!blocked.isEmpty()) {
         int startIndex = pool.random.nextInt(blocked.size());
         for (int offset = 0; offset < Math.min(blocked.size(), 1 + retryCount); offset++) {

@@ -19,11 +19,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that only datagrams have. The model checks that each answer is its own key's value. */
 @Execution(ExecutionMode.CONCURRENT)
 class DatagramFaultTest {
   private static final int LOAD = 3000;
+  private static final int BUSY_LOAD = 15_000;
 
   enum Fault {
     LOST_REQUESTS,
@@ -156,6 +158,20 @@ class DatagramFaultTest {
   }
 
   @Test
+  void thousandsOfClientsRecoverFromAPauseOfALinkThatTheyNearlyFill() {
+    QueueingModel model = pauseNearlyFullLink(400);
+    model.sendRequests(BUSY_LOAD, 1, 5);
+
+    assertHarmless(model.runLoad(BUSY_LOAD, 1, 3));
+  }
+
+  @Test
+  @ExpectedToFail("Each client's hedges and its probe of a port double the queue")
+  void thousandsOfClientsFailNoLookupInAShortPauseOfALinkThatTheyNearlyFill() {
+    assertHarmless(pauseNearlyFullLink(250).runLoad(BUSY_LOAD, 1, 5));
+  }
+
+  @Test
   void decidesForConnectionsBeforeItsFirstLookupAndReturnsToDatagrams() {
     QueueingModel model = new QueueingModel(ClientTransport.UDP, 1, 3, 100_000, 0);
     model.servers.forEach(server -> server.blocksDatagrams = true);
@@ -258,6 +274,17 @@ class DatagramFaultTest {
       model.sendRequests(LOAD / 10.0, 1, 0.5);
       assertThat(model.clients).allMatch(client -> client.pool.fallbackServerCount == 0);
     }
+  }
+
+  /** The link of {@link SharedSlowdownTest} is sized for TCP. Datagrams fill 80% of this one. */
+  private static QueueingModel pauseNearlyFullLink(int pauseMillis) {
+    QueueingModel model = new QueueingModel(ClientTransport.UDP, 1, 3, 4.0 * BUSY_LOAD, 667);
+    model.roundTripNanos = MILLISECOND / 5;
+    model.zoneDistanceNanos = MILLISECOND;
+    model.runLoad(BUSY_LOAD, 1, 3);
+    model.link.packetsPerSecond = 1.25 * 2 * BUSY_LOAD;
+    model.link.blockUntil(model.nowNanos + pauseMillis * MILLISECOND);
+    return model;
   }
 
   private static double selectShare(Fault active, Fault fault) {

@@ -45,12 +45,7 @@ class ExpiredAnswerTest {
 
     List<CompletableFuture<?>> lookups = runLookups(intervalMillis, 60);
     model.runUntil(model.nowNanos + model.timeoutNanos);
-    QueueingModel.expectFailureIf(
-        model.hasDatagrams && intervalMillis == 300,
-        "One lookup, seven seconds after the slowdown, gets no token for its hedge",
-        () ->
-            assertThat(lookups)
-                .allMatch(lookup -> lookup.isDone() && !lookup.isCompletedExceptionally()));
+    assertThat(lookups).allMatch(lookup -> lookup.isDone() && !lookup.isCompletedExceptionally());
   }
 
   @Test

@@ -69,6 +69,16 @@ public final class DatagramTransport {
     receiver.handleDatagram(bytes, length, nowNanos);
   }
 
+  /** Returns whether the last reply was to a request that was sent after {@code nanos}. */
+  public boolean hasReplyToRequestAfter(long nanos) {
+    return sentRequests.lastAnsweredSendNanos - nanos > 0;
+  }
+
+  /** Returns the longest wait for a reply that the recent round trips explain. */
+  public long getLossTimeoutNanos() {
+    return sentRequests.getLossTimeoutNanos();
+  }
+
   /** Returns whether a server has recently answered a request, but not an earlier one. */
   public boolean hasRecentLoss(long nowNanos) {
     return sentRequests.hasRecentLoss(nowNanos);

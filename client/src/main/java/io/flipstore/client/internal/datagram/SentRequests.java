@@ -46,7 +46,11 @@ final class SentRequests {
   private long meanRoundTripNanos;
   private long roundTripDeviationNanos;
 
+  /** The mean follows a growing queue too slowly for a client with few lookups. */
+  private long lastRoundTripNanos;
+
   private long lastSentCounter;
+  long lastAnsweredSendNanos;
   private final AnsweredCounter answered = new AnsweredCounter();
   private long lastLossNanos;
   private @Nullable Long lastProbeNanos;
@@ -54,6 +58,7 @@ final class SentRequests {
   SentRequests(BiConsumer<DatagramPath, PendingLookup> retransmitter, long nowNanos) {
     this.retransmitter = retransmitter;
     lastLossNanos = nowNanos - LOSS_MEMORY_NANOS;
+    lastAnsweredSendNanos = nowNanos;
   }
 
   void addRequest(SentRequest request) {
@@ -71,8 +76,10 @@ final class SentRequests {
     answered.recordAnswer(request.counter, nowNanos);
     request.path.answered.recordAnswer(request.counter, nowNanos);
     window.undoLoss(request.counter);
+    lastAnsweredSendNanos = request.sentNanos;
     if (!request.isAcknowledged) {
-      long errorNanos = nowNanos - request.sentNanos - meanRoundTripNanos;
+      lastRoundTripNanos = nowNanos - request.sentNanos;
+      long errorNanos = lastRoundTripNanos - meanRoundTripNanos;
       meanRoundTripNanos += errorNanos / 8;
       roundTripDeviationNanos += (Math.abs(errorNanos) - roundTripDeviationNanos) / 4;
     }
@@ -210,7 +217,8 @@ final class SentRequests {
     request.windowBytes = 0;
   }
 
-  private long getLossTimeoutNanos() {
-    return ACKNOWLEDGEMENT_DELAY_NANOS + meanRoundTripNanos + 4 * roundTripDeviationNanos;
+  long getLossTimeoutNanos() {
+    return ACKNOWLEDGEMENT_DELAY_NANOS
+        + Math.max(2 * lastRoundTripNanos, meanRoundTripNanos + 4 * roundTripDeviationNanos);
   }
 }

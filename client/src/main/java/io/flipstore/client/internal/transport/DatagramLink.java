@@ -114,7 +114,7 @@ final class DatagramLink implements DatagramPath.Listener {
   /** Pings a server that is silent, down or stopping, since it gets no lookup that could tell. */
   void maintainLink(long nowNanos) {
     long waitNanos = getSilenceNanos(nowNanos);
-    if ((waitNanos > pool.unresponsiveNanos || endpoint.isDown() || isGoingAway)
+    if ((waitNanos > selector.getUnexplainedSilenceNanos() || endpoint.isDown() || isGoingAway)
         && nowNanos - lastSendNanos
             > Math.min(waitNanos / 2, endpoint.getMaxBackoffNanos()) + pool.unresponsiveNanos / 2) {
       if (!isProbeQueued && endpoint.state == ServerState.SERVING && probeCount > 0) {

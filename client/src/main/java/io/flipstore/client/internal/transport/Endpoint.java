@@ -178,7 +178,10 @@ public final class Endpoint {
   public void probePortIfSilent(long minWaitNanos, long nowNanos) {
     DatagramLink usable = findUsableLink();
     if (usable != null && usable.getSilenceNanos(nowNanos) > minWaitNanos) {
-      boolean isOvertaken = pool.hasInputSince(nowNanos - usable.getSilenceNanos(nowNanos) / 2);
+      boolean isOvertaken =
+          pool.selector
+              .getTransport()
+              .hasReplyToRequestAfter(nowNanos - usable.getSilenceNanos(nowNanos));
       pool.selector.portProber.probePort(usable, isOvertaken, nowNanos);
     }
   }

@@ -40,7 +40,8 @@ final class PortProber {
   /**
    * Probes the port of {@code link}, at most once per protocol during one silence.
    *
-   * @param isOvertaken whether other servers answer, which rules out a shared queue
+   * @param isOvertaken whether another server has answered a later request, which rules out a
+   *     shared queue
    */
   void probePort(DatagramLink link, boolean isOvertaken, long nowNanos) {
     if (nowNanos - lastProbeNanos >= RESTORATION_NANOS) {

@@ -67,6 +67,15 @@ final class TransportSelector implements DatagramNetwork.Receiver {
     return Objects.requireNonNull(transport, "No ticket has arrived");
   }
 
+  /**
+   * Returns the silence that no shared queue explains. Earlier pings would lengthen such a queue.
+   */
+  long getUnexplainedSilenceNanos() {
+    long lossTimeoutNanos = getTransport().getLossTimeoutNanos();
+    return Math.min(
+        pool.replyTimeoutNanos, Math.max(2 * pool.unresponsiveNanos, 2 * lossTimeoutNanos));
+  }
+
   /** Returns whether the first choice of a transport is still open, so connections should wait. */
   boolean isDeciding() {
     return !hasDecided && !links.isEmpty() && pool.settings.isWarmUpEnabled();
@@ -301,7 +310,7 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   private boolean isSilent(DatagramLink link, long nowNanos) {
     return link.getNanosSinceReply(nowNanos) > pool.unresponsiveNanos
         && link.listScopes().stream()
-            .anyMatch(scope -> scope.getReplyWaitNanos(nowNanos) > pool.unresponsiveNanos);
+            .anyMatch(scope -> scope.getReplyWaitNanos(nowNanos) > getUnexplainedSilenceNanos());
   }
 
   private void blockScopes(FallbackCheck failed, long nowNanos) {

@@ -47,3 +47,13 @@ The budget for connection attempts is still two buckets of 20 a second, and a lo
 ## The second question for many machines
 Since ce00b333 the swap's last downloads move, a pause raises no load signal, servers warm up differently, and the bucket has a new retry policy. What do these change at full size,
 and does a zone whose servers are cut off, so that no port is refused, fail any lookup?
+
+Its answer is the last section of [where the time goes](where-the-time-goes.md).
+
+## A link that datagrams fill
+The model's shared link is sized for TCP, so datagrams fill only 53% of it. The review filled it to 80%. After a pause of 400 ms, 2,001 sparse clients then never recovered: 7% of their lookups failed for 20 s.
+Once the queue passed 450 ms, every client pinged each silent server, and counted replies to earlier requests as proof that a port probe was harmless. Pings now wait for a silence that the last round trip cannot explain,
+and only a reply to a later request counts. Failures end within 5 s.
+
+A pause of 250 ms still fails 0.3% of the lookups in the next 8 s, where TCP at the same utilization fails none. Datagrams send 5,000 hedges where TCP sends 4,000, and each client one UDP probe of a port.
+Without that probe, an idle client's first lookup for a key without replicas would take about 790 ms to fail, so it stays.

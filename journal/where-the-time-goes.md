@@ -218,3 +218,68 @@ The scenario `full-size-1020-servers` on the same machines, one run. **0.75% of 
 Seventeen JVMs per machine compiled for the whole run, with 13 to 25% of the cores, and idle time was under 6% until the swap ended. The echo itself failed 3% beside them.
 Socket buffers dropped 11,000 to 16,000 datagrams a second in those periods, and `UnavailableException` was equally frequent in all zones. That suggests the three replicas of the hottest keys, which was not confirmed.
 Heartbeats, the routing relay and the delay probe took 9% of the cores.
+
+## ad47ffbb: with the tail balancer, the corrected load signal and the longer warm-up
+
+The scenario `full-size`, one run, with an added step that cut one zone's servers off from all other machines for 18 s. These machines had 4 to 7% steal time, and an echo like that of the 0.4.0 run, so the two can be compared roughly.
+**No lookup failed at the start, in the swap, with a machine killed or with a zone cut off, and none was wrong.** 26,092 failed within one window when a zone was killed.
+
+| Period | Typical p50 / p90 / p99 | Worst host's p99 | Worst zone and window, p99 | One-client JVMs, typical | Failed | Wrong | Cross-zone | Requests per lookup | Packets per lookup | Connections per client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| echo, 15 s | 2.78 / 5.73 / 14.0 | 120 | 35.1 | 2.96 / 5.98 / 14.1 | 0 | 0 |  |  | 2.00 |  |
+| start, 40 s | 4.08 / 11.2 / 25.2 | 208 | 51.7 | 4.38 / 11.6 / 26.4 | 0 | 0 | 2.1% | 1.013 | 2.06 | 3.1 |
+| steady, 40 s | 3.46 / 7.65 / 17.9 | 191 | 108 | 3.57 / 7.71 / 17.4 | 0 | 0 | 2.9% | 1.015 | 2.05 | 3.0 |
+| swap, 90 s | 4.77 / 14.3 / 31.0 | 330 | 188 | 4.86 / 14.2 / 30.7 | 0 | 0 | 5.1% | 1.018 | 2.08 | 3.0 |
+| host-killed, 20 s | 3.78 / 10.7 / 44.5 | 137 | 86.5 | 3.87 / 10.0 / 34.0 | 0 | 0 | 3.4% | 1.021 | 2.10 | 3.0 |
+| host-paused, 20 s | 3.44 / 8.70 / 21.5 | 260 | 114 | 3.54 / 8.64 / 21.2 | 43 (0.0004%) | 0 | 2.8% | 1.020 | 2.08 | 3.0 |
+| zone-killed, 40 s | 4.99 / 14.2 / 33.3 | inf | inf | 4.93 / 14.0 / 32.4 | 26092 (0.1304%) | 0 | 35.3% | 1.057 | 2.15 | 3.0 |
+| recovery, 15 s | 4.13 / 11.1 / 24.7 | 352 | 112 | 4.19 / 11.0 / 24.4 | 1 (0.0000%) | 0 | 11.6% | 1.051 | 2.16 | 3.2 |
+| zone-cut-off, 30 s | 4.83 / 16.1 / 54.0 | 268 | 196 | 4.74 / 15.1 / 49.9 | 0 | 0 | 28.9% | 1.071 | 2.16 | 3.1 |
+| healed, 15 s | 3.52 / 7.90 / 16.6 | 186 | 99.3 | 3.63 / 7.87 / 16.2 | 0 | 0 | 7.0% | 1.016 | 2.10 | 3.2 |
+
+### The swap: 87 s, against a limit of 47
+| Seconds | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| From the publish until downloaded (300 servers) | 65 | 76 | 82 | 6 |
+| From the publish until live (20 tables) | 77 | 84 | 87 | 2 |
+| In the phase checks (20 tables) | 4 | 5 | 5 | 0 |
+| In the phase admission (20 tables) | 1 | 1 | 1 | 0 |
+| In the phase download (20 tables) | 68 | 74 | 76 | 2 |
+| In the phase canary (20 tables) | 3 | 3 | 3 | 0 |
+| In the phase flip (20 tables) | 1 | 1 | 2 | 1 |
+| In the phase drain (20 tables) | 1 | 1 | 1 | 0 |
+
+| % of the cores of 60 hosts: server | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | zone-cut-off | healed | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Server loops | 8.4 | 18.8 | 20.8 | 17.7 | 20.2 | 19.8 | 20.8 | 21.0 | 17.5 | 19.8 | 17.3 |
+| JIT | 1.4 | 11.4 | 1.5 | 8.6 | 6.0 | 3.3 | 10.5 | 11.4 | 6.2 | 3.0 | 8.4 |
+| GC | 1.3 | 1.0 | 0.8 | 1.0 | 0.8 | 0.7 | 1.4 | 1.3 | 1.1 | 0.9 | 1.0 |
+| Transfers | 0.1 | 0.1 | 0.1 | 7.5 | 0.7 | 0.8 | 1.0 | 0.7 | 0.4 | 0.5 | 8.7 |
+| Warming | 0.4 | 0.3 | 0.3 | 1.1 | 0.3 | 0.3 | 0.6 | 0.5 | 0.3 | 0.3 | 1.1 |
+| Canary | 0.2 | 0.1 | 0.1 | 1.1 | 0.1 | 0.1 | 0.1 | 0.2 | 0.1 | 0.1 | 0.9 |
+| Rest of JVM | 1.4 | 2.4 | 2.1 | 3.9 | 3.2 | 2.8 | 9.1 | 4.7 | 3.2 | 3.2 | 3.9 |
+| Outside the JVMs | 26.5 | 22.1 | 27.6 | 30.5 | 27.8 | 27.7 | 23.4 | 26.4 | 23.2 | 27.7 | 31.1 |
+| Steal | 5.7 | 5.2 | 4.8 | 6.8 | 3.9 | 4.3 | 4.3 | 5.6 | 4.1 | 3.8 | 7.0 |
+| iowait | 0.0 | 0.0 | 0.0 | 0.7 | 0.0 | 0.1 | 0.1 | 0.0 | 0.0 | 0.0 | 0.8 |
+| Idle | 53.6 | 37.6 | 41.3 | 19.9 | 36.3 | 39.7 | 28.1 | 27.4 | 42.8 | 40.1 | 18.5 |
+
+| % of the cores of 45 hosts: load | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | zone-cut-off | healed | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client | 13.9 | 24.4 | 26.8 | 27.5 | 27.7 | 27.6 | 29.0 | 29.4 | 29.0 | 27.7 | 27.6 |
+| Generator | 8.1 | 5.9 | 6.8 | 6.3 | 6.3 | 6.6 | 5.8 | 6.0 | 5.9 | 6.6 | 6.3 |
+| JIT | 1.7 | 15.1 | 2.2 | 3.8 | 3.8 | 2.2 | 5.2 | 3.0 | 3.3 | 1.1 | 4.1 |
+| Outside the JVMs | 27.5 | 24.8 | 30.0 | 29.3 | 30.4 | 30.0 | 29.9 | 30.2 | 30.2 | 30.3 | 29.1 |
+| Steal | 6.4 | 5.7 | 4.9 | 5.9 | 5.1 | 5.7 | 6.2 | 6.0 | 6.1 | 5.3 | 6.1 |
+| Idle | 41.1 | 21.7 | 28.3 | 25.6 | 25.4 | 27.1 | 22.6 | 24.5 | 24.4 | 28.1 | 25.3 |
+
+**Why the last were last.** They were on machines with 5 to 22% idle time, and had been relieved of up to 45% of their bytes. The last download ended 8% after the 90th percentile, and the last table went live 5 s later.
+
+| Goal | 0.4.0 | Now | Obstacle |
+|---|---|---|---|
+| Steady p99 at most 1.5 times the echo's | 15-23 ms, against 10-16 in another run | 1.28 times | |
+| Under 1% cross-zone; under 2% in the swap | 4%; 19% | 2.9%; 5.1% | Ejections and the load signal answer real stalls of shared machines. Their shares were measured only on ce00b333. |
+| Swap p99 at most 1.25 times the steady one, with no failure | 268 ms, 177,113 failed | 1.73 times (31 ms), none failed | Idle time halves. Compilers take as much as the transfers, 8% of the cores each, and the tunnel 3% more. |
+| No failure with a machine killed or paused | 24,972 | 0; 43 | The 43 were timeouts that fired up to 1.9 s late, so their client process had stalled. |
+| A zone killed: none in other zones, under 0.01% in its own | 2.1 million, in all zones | 0; 0.39% | One client machine had over 1% failures, and timeouts fired up to 2.1 s late. The run above had 228 failures. Whether that machine had all of them, and why it stalled, is not known. |
+| A zone cut off | Not measured | None failed | |
+| At most 6 connections, and a start in 1 s | 680 and 3.9 s with 1,020 servers | 3 to 4.4 on average. 0.8 s in a shared JVM and 1.9 s in a new one; 2.8 and 2.4 s with 1,020 servers | All clients start together, on cold JVMs. |

@@ -57,3 +57,24 @@ and only a reply to a later request counts. Failures end within 5 s.
 
 A pause of 250 ms still fails 0.3% of the lookups in the next 8 s, where TCP at the same utilization fails none. Datagrams send 5,000 hedges where TCP sends 4,000, and each client one UDP probe of a port.
 Without that probe, an idle client's first lookup for a key without replicas would take about 790 ms to fail, so it stays.
+
+## A restore
+The promise check `restore-after-drop` failed four lookups of a gateway. A restore replaces all ticket keys, and the gateway's one renewal a minute had apparently reached a server that still had the old ones.
+Four hints then move a server to TCP, but a sequential caller sent too few requests to get them before the servers counted as unresponsive. A hint is now followed by a ping while a lookup waits.
+Such a client stays on TCP until its next renewal, up to a minute later. At full size that may open many connections, which was not measured.
+
+## One quiet machine
+`run-scenario faults-sparse tls=true client_settings=bootstrap_timeout=120s generations=2 warm_up=25 'steps=wait:20 swap kill:10'` on 32 idle cores, alternating. Each commit used its own runner and client.
+The figures are p90 / p99 in ms of the worst window and zone.
+
+| Commit | Echo | Steady | Swap | Server killed | Failed |
+|---|---|---|---|---|---|
+| e95a4f1a, with 7% steal time | 0.57 / 2.2 | 3.1 / 8.8 | 220 / 676 | 39 / 188 | 105,467, nearly all in the warm-up |
+| e95a4f1a | 0.38 / 1.9 | 2.1 / 4.5 | 136 / 520 | 35 / 266 | 741 |
+| e95a4f1a | 0.39 / 2.1 | 2.3 / 4.6 | 138 / 457 | 27 / 196 | 233 |
+| 5deed7d9 | 0.41 / 2.8 | 2.0 / 4.2 | 2.9 / 73 | 7.4 / 57 | 0 |
+| 5deed7d9 | 0.39 / 2.1 | 2.0 / 4.6 | 3.7 / 75 | 11 / 81 | 0 |
+| 5deed7d9 | 0.41 / 2.8 | 2.1 / 4.2 | 4.4 / 50 | 7.7 / 62 | 0 |
+
+The goal of 2 / 5 ms is missed in the swap and the kill. The swap's p99 comes from its first window in each run, and the others had 5 to 12 ms. The swap took 23 to 25 s, against 18 to 22.
+The generator was saturated in those two periods of e95a4f1a, and in none of 5deed7d9.

@@ -115,6 +115,23 @@ class DatagramFaultTest {
     assertThat(model.clients).allMatch(client -> client.handshakeCount == 1);
   }
 
+  /** The renewal can reach a server that has not received the new keys yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersASequentialCallerThroughARestore(boolean isRenewedTicketStale) {
+    QueueingModel model = createModel(1, 1);
+    model.timeoutNanos = 30_000 * MILLISECOND;
+    TicketKeys restored = QueueingModel.createTicketKeys(7);
+    TicketKeys stale = new TicketKeys(model.firstTicketKeys.current(), restored.accepted());
+    model.servers.forEach(server -> server.ticketKeys = isRenewedTicketStale ? stale : restored);
+
+    for (int count = 0; count < 5; count++) {
+      CompletableFuture<?> lookup = model.clients.get(0).startRequest(1);
+      model.runUntil(model.nowNanos + 150 * MILLISECOND);
+      assertThat(lookup).isCompleted();
+    }
+  }
+
   @Test
   void usesAConnectionToAServerThatLacksTheKey() {
     QueueingModel model = createModel(3, 1);

@@ -43,7 +43,9 @@ final class DatagramReceiver {
         frames.setIndex(0, frameBytes);
         handleReply(request, length, nowNanos);
       }
-    } else if (MessageDigest.isEqual(request.tag, Datagrams.copyTag(bytes, length))) {
+    } else if (!request.hasHint
+        && MessageDigest.isEqual(request.tag, Datagrams.copyTag(bytes, length))) {
+      request.hasHint = true;
       request.path.listener.onHint(request.ticket, nowNanos);
     }
   }

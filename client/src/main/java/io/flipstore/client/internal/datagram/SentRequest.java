@@ -27,6 +27,8 @@ final class SentRequest extends TimerQueue.Entry {
   /** Whether the server has sent PENDING, after which its replies measure its disk. */
   boolean isAcknowledged;
 
+  boolean hasHint;
+
   SentRequest(
       long counter,
       DatagramPath path,

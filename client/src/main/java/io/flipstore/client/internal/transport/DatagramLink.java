@@ -228,6 +228,8 @@ final class DatagramLink implements DatagramPath.Listener {
       scope.isBlocked = true;
       selector.getTransport().resolveAddresses(List.of(path));
       selector.leaveBlockedLinks(nowNanos);
+    } else if (isUsable() && selector.getTransport().hasNeededLookups(path)) {
+      writePing(); // Its pong or hint decides on the waiting lookups without a timeout.
     }
   }
 

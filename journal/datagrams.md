@@ -36,6 +36,7 @@ with datagrams over 12 runs each, against a limit of 0.9. Batches of 2,000 behin
 
 ## Group health
 Three failed servers with no reply in between mark their group as down. In the model, a client of 100 paused servers sends them under 15 lookups in all, and p99 stays under 2 ms.
+With half of a zone dead, one ping left the live half unused for up to 500 ms at a time, so four are sent when the group goes down.
 Its share of the full-size result was not measured by itself. The TCP run has it, and still made 29,000 connection attempts a second after a zone's loss, against 50,000 on 0.4.0.
 The budget for connection attempts is still two buckets of 20 a second, and a lookup that needs a connection bypasses it.
 

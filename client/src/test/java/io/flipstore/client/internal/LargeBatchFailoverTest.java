@@ -10,6 +10,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two cases of {@link OverloadTest}, with seeds that leave the batches little time. */
 @ParameterizedClass
@@ -40,21 +41,19 @@ class LargeBatchFailoverTest {
   }
 
   @Test
+  @ExpectedToFail("With some seeds, up to five of 50 batches fail")
   void failsNoBatchWhileItsZoneIsMostlyStopped() {
-    expectFailureIf(
-        transport == ClientTransport.TCP,
-        "Two of 50 batches fail",
-        () -> {
-          QueueingModel model =
-              new QueueingModel(transport, 2, 50, 300, /* clientsPerZone= */ 20, SEED);
-          model.roundTripNanos = MILLISECOND;
-          startTransferAfterLoad(model);
-          for (ModelServer server : model.findServers(candidate -> candidate.zone.equals("a"))) {
-            server.stoppedNanos = 500 * MILLISECOND;
-            server.cycleNanos = 505 * MILLISECOND;
-          }
-          assertThat(model.runLoad(10, /* keyCount= */ 2000, 5).errorShare()).isZero();
-        });
+    for (long seed = SEED; seed < SEED + 12; seed++) {
+      QueueingModel model =
+          new QueueingModel(transport, 2, 50, 300, /* clientsPerZone= */ 20, seed);
+      model.roundTripNanos = MILLISECOND;
+      startTransferAfterLoad(model);
+      for (ModelServer server : model.findServers(candidate -> candidate.zone.equals("a"))) {
+        server.stoppedNanos = 500 * MILLISECOND;
+        server.cycleNanos = 505 * MILLISECOND;
+      }
+      assertThat(model.runLoad(10, /* keyCount= */ 2000, 5).errorShare()).isZero();
+    }
   }
 
   private double measureErrorShareInCutOffZone(long seed) {

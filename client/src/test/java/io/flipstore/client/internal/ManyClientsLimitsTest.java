@@ -57,12 +57,16 @@ class ManyClientsLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("The queue outlasts the dip, and exceeds the timeout")
   void failsAtMostTheLookupsOfAOneSecondDip() {
-    QueueingModel model = createModelWithSharedLink(667, SEED);
-    setLinkCapacity(model, 0.5);
-    model.schedule(SECOND, () -> setLinkCapacity(model, 1.25));
-    assertThat(model.runLoad(LOAD, 1, 10).errorShare()).isLessThanOrEqualTo(0.1);
+    expectFailureIf(
+        transport == ClientTransport.TCP,
+        "The queue outlasts the dip, and exceeds the timeout",
+        () -> {
+          QueueingModel model = createModelWithSharedLink(667, SEED);
+          setLinkCapacity(model, 0.5);
+          model.schedule(SECOND, () -> setLinkCapacity(model, 1.25));
+          assertThat(model.runLoad(LOAD, 1, 10).errorShare()).isLessThanOrEqualTo(0.1);
+        });
   }
 
   @Test

@@ -16,6 +16,9 @@ public final class GroupHealth {
   /** The group is down once this many of its servers have failed, with no reply in between. */
   private static final int MAX_FAILED_SERVERS = 3;
 
+  /** If half of the servers are alive, one of these pings almost always ends the outage at once. */
+  private static final int FIRST_PING_COUNT = 4;
+
   private static final long MAX_RECOVERY_NANOS = SECONDS.toNanos(10);
 
   final DatagramScope datagrams = new DatagramScope();
@@ -47,7 +50,9 @@ public final class GroupHealth {
     if (!isDown() && !failedEndpoints.contains(endpoint)) {
       failedEndpoints.add(endpoint);
       downSinceNanos = nowNanos;
-      pingIfDown(random, nowNanos);
+      for (int count = 0; count < FIRST_PING_COUNT; count++) {
+        pingIfDown(random, nowNanos);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.flipstore.spark;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flipstore.input.ZeroPadding;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -9,12 +10,14 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schema of each row's own file. Spark gives a struct the members of all files, but {@code
@@ -22,12 +25,19 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param schemaIndex the index of a row's schema in {@code schemas}
  */
-record FileSchemas(List<StructType> schemas, Column schemaIndex) {
+record FileSchemas(List<Schema> schemas, Column schemaIndex) {
+  /** {@code zeroPadding} applies to {@code paddedColumns}; null refuses a padded value. */
+  record Schema(StructType columns, Set<String> paddedColumns, @Nullable ZeroPadding zeroPadding) {}
+
   interface SchemaReader {
-    StructType readSchema(HadoopFile file) throws IOException;
+    Schema readSchema(HadoopFile file) throws IOException;
   }
 
-  static FileSchemas createUniform(StructType schema) {
+  static FileSchemas createUniform(StructType columns) {
+    return createUniform(new Schema(columns, Set.of(), /* zeroPadding= */ null));
+  }
+
+  static FileSchemas createUniform(Schema schema) {
     return new FileSchemas(List.of(schema), functions.lit(0));
   }
 
@@ -35,7 +45,7 @@ record FileSchemas(List<StructType> schemas, Column schemaIndex) {
   static FileSchemas readSchemas(
       Collection<List<HadoopFile>> fileGroups, Column fileUrl, SchemaReader reader)
       throws IOException {
-    List<StructType> schemas = new ArrayList<>();
+    List<Schema> schemas = new ArrayList<>();
     Map<String, Integer> indexesByPath = new HashMap<>();
     for (List<HadoopFile> files : fileGroups) {
       files.forEach(file -> indexesByPath.put(file.getPath().toString(), schemas.size()));

@@ -21,7 +21,7 @@ final class RowConverter implements Serializable {
   private transient @Nullable RowEncoder encoder;
 
   /** After the columns of {@code schema}, each row has an index into {@code fileSchemas}. */
-  RowConverter(ColumnMapping mapping, StructType schema, List<StructType> fileSchemas) {
+  RowConverter(ColumnMapping mapping, StructType schema, List<FileSchemas.Schema> fileSchemas) {
     this.mapping = mapping;
     columns = mapping.getSelectedIndexes().stream().mapToInt(Integer::intValue).toArray();
     readersBySchema =
@@ -30,15 +30,17 @@ final class RowConverter implements Serializable {
             .toArray(ValueReader[][]::new);
   }
 
-  private ValueReader[] createReaders(StructType schema, StructType fileSchema) {
+  private ValueReader[] createReaders(StructType schema, FileSchemas.Schema file) {
+    StructType fileSchema = file.columns();
     ValueReader[] readers = new ValueReader[columns.length];
     for (int index = 0; index < columns.length; index++) {
       StructField field = schema.fields()[columns[index]];
       int fileIndex = ValueReader.findMember(fileSchema, field, columns[index]);
+      StructField fileField = fileIndex < 0 ? field : fileSchema.fields()[fileIndex];
       readers[index] =
-          ValueReader.create(
-              field.dataType(),
-              fileIndex < 0 ? field.dataType() : fileSchema.fields()[fileIndex].dataType());
+          file.paddedColumns().contains(fileField.name())
+              ? ValueReader.createPaddedReader(fileField.name(), file.zeroPadding())
+              : ValueReader.create(field.dataType(), fileField.dataType());
     }
     return readers;
   }
@@ -53,10 +55,14 @@ final class RowConverter implements Serializable {
   /** See {@link RowEncoder#emitRow}. */
   @Nullable String emitRow(InternalRow row, RecordSink sink) throws IOException {
     ValueReader[] readers = readersBySchema[row.getInt(mapping.columnNames().size())];
-    for (int index = 0; index < columns.length; index++) {
-      getEncoder()
-          .getField(columns[index])
-          .setObject(readers[index].readNullable(row, columns[index]));
+    try {
+      for (int index = 0; index < columns.length; index++) {
+        getEncoder()
+            .getField(columns[index])
+            .setObject(readers[index].readNullable(row, columns[index]));
+      }
+    } catch (IllegalArgumentException e) {
+      return String.valueOf(e.getMessage());
     }
     return getEncoder().emitRow(sink, 0);
   }

@@ -1,6 +1,7 @@
 package io.flipstore.spark;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
@@ -81,8 +82,14 @@ public final class SparkBuildMain implements Callable<Integer> {
   @Option(names = "--allow-partial-rewrite", description = "As for 'flipstore build'.")
   private boolean allowsPartialRewrite;
 
+  @Option(names = "--zero-padding", paramLabel = "MODE", description = "As for 'flipstore build'.")
+  private Optional<ZeroPadding> zeroPadding;
+
   public static void main(String[] arguments) {
-    CommandLine commandLine = new CommandLine(new SparkBuildMain()).setExpandAtFiles(false);
+    CommandLine commandLine =
+        new CommandLine(new SparkBuildMain())
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true);
     commandLine.setExecutionExceptionHandler((error, command, parseResult) -> {
       if (!(error instanceof IOException
           || error instanceof IllegalArgumentException
@@ -111,6 +118,7 @@ public final class SparkBuildMain implements Callable<Integer> {
     partitionCount.ifPresent(builder::partitionCount);
     base.ifPresent(builder::base);
     expectedRowCount.ifPresent(builder::expectRows);
+    zeroPadding.ifPresent(builder::setZeroPadding);
     if (allowsPartialRewrite) {
       builder.allowPartialRewrite();
     }

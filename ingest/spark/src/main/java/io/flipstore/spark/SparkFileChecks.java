@@ -1,6 +1,9 @@
 package io.flipstore.spark;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flipstore.input.InputException;
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.decoder.FileCalendar;
 import io.flipstore.input.row.Header;
 import java.io.IOException;
@@ -21,7 +24,9 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.orc.OrcFile;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.SparkSession;
@@ -39,6 +44,7 @@ final class SparkFileChecks {
 
   /**
    * @param nestedTypes the definition of each Parquet column that is a group
+   * @param paddedColumns the fixed-length binary columns of a writer that pads them
    * @param int96Columns the result of {@link Int96Check#findColumns}
    * @param outdatedColumns the result of {@link FooterSchema#findOutdatedColumns}
    * @param rebaseMode the result of {@link FileCalendar#findSparkRebaseMode}
@@ -47,6 +53,7 @@ final class SparkFileChecks {
       List<String> columnNames,
       boolean hasDeltaStrings,
       Map<String, String> nestedTypes,
+      Set<String> paddedColumns,
       Set<String> int96Columns,
       Set<String> outdatedColumns,
       @Nullable String rebaseMode)
@@ -56,7 +63,7 @@ final class SparkFileChecks {
     }
 
     FileSchema(List<String> columnNames, @Nullable String rebaseMode) {
-      this(columnNames, false, Map.of(), Set.of(), Set.of(), rebaseMode);
+      this(columnNames, false, Map.of(), Set.of(), Set.of(), Set.of(), rebaseMode);
     }
   }
 
@@ -69,15 +76,23 @@ final class SparkFileChecks {
       Map<HadoopFile, FileSchema> schemasByFile,
       Map<List<String>, HadoopFile> filesByColumnNames,
       boolean hasDeltaStrings) {
-    /** Groups the files by the nested types of their columns that match {@code isSelected}. */
+    /**
+     * Groups the files by the nested types and the padding of their columns that match {@code
+     * isSelected}.
+     */
     Collection<List<HadoopFile>> groupFiles(Predicate<String> isSelected) {
       Map<Map<String, String>, List<HadoopFile>> filesByTypes = new LinkedHashMap<>();
       schemasByFile.forEach((file, schema) -> {
         Map<String, String> types = new HashMap<>(schema.nestedTypes());
+        schema.paddedColumns().forEach(name -> types.put(name, "padded"));
         types.keySet().removeIf(isSelected.negate());
         filesByTypes.computeIfAbsent(types, unused -> new ArrayList<>()).add(file);
       });
       return filesByTypes.values();
+    }
+
+    Set<String> getPaddedColumns(HadoopFile file) {
+      return requireNonNull(schemasByFile.get(file)).paddedColumns();
     }
 
     /**
@@ -202,10 +217,26 @@ final class SparkFileChecks {
           reader.getFileMetaData().getSchema().getFields().stream()
               .filter(field -> !field.isPrimitive())
               .collect(Collectors.toMap(Type::getName, Type::toString, (first, second) -> first)),
+          findPaddedColumns(reader.getFileMetaData()),
           Int96Check.findColumns(reader.getFileMetaData()),
           FooterSchema.findOutdatedColumns(reader.getFileMetaData()),
           FileCalendar.findSparkRebaseMode(reader.getFileMetaData().getKeyValueMetaData()::get));
     }
+  }
+
+  /** Spark's reader refuses a file in which such a column is annotated as text. */
+  private static Set<String> findPaddedColumns(FileMetaData metadata) {
+    if (!ZeroPadding.isPaddingWriter(metadata.getCreatedBy())) {
+      return Set.of();
+    }
+    return metadata.getSchema().getFields().stream()
+        .filter(field ->
+            field.isPrimitive()
+                && field.asPrimitiveType().getPrimitiveTypeName()
+                    == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY
+                && field.getLogicalTypeAnnotation() == null)
+        .map(Type::getName)
+        .collect(Collectors.toSet());
   }
 
   private static List<String> readOrcColumns(HadoopFile file) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.flipstore.input.InputException;
 import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.ListedFile;
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.directory.PartitionTypes;
 import io.flipstore.input.file.StreamedFile;
@@ -125,10 +126,11 @@ final class SparkInput {
   }
 
   /** Reads text with Flipstore's readers, and the other formats with Spark's. */
-  Selected selectRecords(@Nullable KeyDefinition key, List<String> valueColumns)
+  Selected selectRecords(
+      @Nullable KeyDefinition key, List<String> valueColumns, @Nullable ZeroPadding zeroPadding)
       throws IOException {
     if (textOptions == null) {
-      return selectRows(key, valueColumns);
+      return selectRows(key, valueColumns, zeroPadding);
     }
     Map<StreamedFile, String> files = listing.createStreamedFiles();
     StreamedInput input =
@@ -236,7 +238,8 @@ final class SparkInput {
         liveManifest);
   }
 
-  private Selected selectRows(@Nullable KeyDefinition key, List<String> valueColumns)
+  private Selected selectRows(
+      @Nullable KeyDefinition key, List<String> valueColumns, @Nullable ZeroPadding zeroPadding)
       throws IOException {
     Dataset<Row> rows = loadRows();
     Header header = new Header("DataFrame", List.of(rows.columns()), "");
@@ -264,8 +267,20 @@ final class SparkInput {
     Collection<List<HadoopFile>> fileGroups = schemas.groupFiles(selectedNames::contains);
     FileSchemas fileSchemas =
         fileGroups.size() > 1
-            ? FileSchemas.readSchemas(fileGroups, getFileUrl(rows), this::readSchema)
-            : FileSchemas.createUniform(rows.schema());
+            ? FileSchemas.readSchemas(
+                fileGroups,
+                getFileUrl(rows),
+                file ->
+                    new FileSchemas.Schema(
+                        readSchema(file), schemas.getPaddedColumns(file), zeroPadding))
+            : FileSchemas.createUniform(
+                new FileSchemas.Schema(
+                    rows.schema(),
+                    fileGroups.stream()
+                        .findFirst()
+                        .map(files -> schemas.getPaddedColumns(files.get(0)))
+                        .orElse(Set.of()),
+                    zeroPadding));
     return new Selected(
         selection, EncodedRows.selectRows(rows, selection.mapColumns(header), fileSchemas));
   }

@@ -7,6 +7,7 @@ import io.flipstore.input.InputException;
 import io.flipstore.input.InputExpectations;
 import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.ListedFile;
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.history.InputHistory;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
@@ -44,6 +45,7 @@ public final class SparkTableBuilder {
   private @Nullable Integer partitionCount;
   private @Nullable Long hashSeed;
   private @Nullable BuildId buildId;
+  private @Nullable ZeroPadding zeroPadding;
   private String baseSelector = BaseBuild.LIVE;
   private InputExpectations expectations = InputExpectations.DEFAULTS;
 
@@ -112,6 +114,11 @@ public final class SparkTableBuilder {
     expectations = new InputExpectations(expectations.rowCount(), true);
   }
 
+  /** Applies only to {@link #buildFromPaths}: the bytes of a DataFrame are stored as they are. */
+  void setZeroPadding(ZeroPadding mode) {
+    zeroPadding = mode;
+  }
+
   /**
    * Uploads every partition file and then the manifest. A failed build with a random id deletes its
    * objects.
@@ -147,7 +154,8 @@ public final class SparkTableBuilder {
       SparkInput input =
           new SparkInput(session, format, options, () -> findLiveManifest(table), paths);
       SparkInput.Selected selected =
-          input.selectRecords(KeyDefinition.fromOptions(keyNames, keySeparator), valueColumns);
+          input.selectRecords(
+              KeyDefinition.fromOptions(keyNames, keySeparator), valueColumns, zeroPadding);
       return runBuild(table, selected.records(), selected.selection(), input);
     } catch (InputException e) {
       throw TextOptions.translateOptions(e);

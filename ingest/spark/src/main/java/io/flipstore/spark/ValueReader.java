@@ -1,5 +1,6 @@
 package io.flipstore.spark;
 
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.row.Field;
 import io.flipstore.input.row.Utf8Text;
 import java.io.Serializable;
@@ -9,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,15 @@ interface ValueReader extends Serializable {
       default ->
           throw new IllegalArgumentException(
               "Unsupported column type " + type.simpleString() + "; cast it to a string");
+    };
+  }
+
+  /** Reads a fixed-length binary {@code column} of a writer that pads shorter values. */
+  static ValueReader createPaddedReader(String column, @Nullable ZeroPadding mode) {
+    return (source, index) -> {
+      byte[] bytes = source.getBinary(index);
+      return Arrays.copyOf(
+          bytes, ZeroPadding.getStoredLength(mode, column, bytes, 0, bytes.length));
     };
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.input.InputException;
 import io.flipstore.input.KeyDefinition;
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.history.InputHistory;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.InMemoryBlobStore;
@@ -24,13 +25,24 @@ final class SelectedRecords {
       String input,
       String... keyNames)
       throws IOException {
+    return readRecords(session, format, options, input, /* zeroPadding= */ null, List.of(keyNames));
+  }
+
+  static List<String> readRecords(
+      SparkSession session,
+      String format,
+      Map<String, String> options,
+      String input,
+      ZeroPadding zeroPadding,
+      List<String> keyNames)
+      throws IOException {
     SparkRecords records;
     try {
       SparkInput files = new SparkInput(session, format, options, LiveManifestLookup.NONE, input);
       new InputHistory(new InMemoryBlobStore(), "table").checkFiles(files.describeFiles());
       records =
           files
-              .selectRecords(KeyDefinition.fromOptions(List.of(keyNames), null), List.of())
+              .selectRecords(KeyDefinition.fromOptions(keyNames, null), List.of(), zeroPadding)
               .records();
       records.validateRows(0);
     } catch (InputException e) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.input.InputException;
 import io.flipstore.input.KeyDefinition;
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +48,37 @@ class SparkFileChecksTest {
   private static final int FIRST_LEGACY_DAY = -719_164;
 
   @TempDir Path directory;
+
+  @Test
+  void refusesAmbiguousPaddingOfFastparquet() throws IOException {
+    writeFixedLengthKey("a.parquet", "a\0\0", /* isFromFastparquet= */ true);
+
+    assertThatThrownBy(() -> readPaddedRecords(null))
+        .isInstanceOf(InputException.class)
+        .hasMessageContainingAll("'key'", "--zero-padding remove");
+    assertThat(readPaddedRecords(ZeroPadding.KEEP)).containsExactly("a\0\0=x");
+    assertThat(readPaddedRecords(ZeroPadding.REMOVE)).containsExactly("a=x");
+  }
+
+  @Test
+  void removesPaddingOnlyFromFilesOfFastparquet() throws IOException {
+    writeFixedLengthKey("a.parquet", "a\0\0", /* isFromFastparquet= */ false);
+    assertThat(readPaddedRecords(null)).containsExactly("a\0\0=x");
+    writeFixedLengthKey("b.parquet", "b\0\0", /* isFromFastparquet= */ true);
+
+    assertThat(readPaddedRecords(ZeroPadding.REMOVE)).containsExactlyInAnyOrder("a\0\0=x", "b=x");
+  }
+
+  @Test
+  void refusesFixedLengthTextOfFastparquet() {
+    Path file =
+        StandaloneCluster.PROJECT_DIRECTORY.resolve(
+            "ingest/input/src/test/resources/padded-text.parquet");
+
+    assertThatThrownBy(() -> readRecords(SESSION, "parquet", Map.of(), file.toString()))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("padded-text.parquet: cannot read the file");
+  }
 
   @ParameterizedTest
   @CsvSource(
@@ -130,7 +162,7 @@ class SparkFileChecksTest {
         .hasMessageContainingAll("b.parquet", "'value'", "nanoseconds");
     assertThatCode(() ->
             new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, input)
-                .selectRecords(KeyDefinition.ofColumn("key"), List.of("key")))
+                .selectRecords(KeyDefinition.ofColumn("key"), List.of("key"), null))
         .doesNotThrowAnyException();
   }
 
@@ -263,7 +295,9 @@ class SparkFileChecksTest {
 
     assertThat(
             HashShuffle.sortRecords(
-                    input.selectRecords(KeyDefinition.ofColumn("key"), List.of()).records(), 0, 1)
+                    input.selectRecords(KeyDefinition.ofColumn("key"), List.of(), null).records(),
+                    0,
+                    1)
                 .count())
         .isEqualTo(1);
   }
@@ -303,7 +337,8 @@ class SparkFileChecksTest {
     SparkInput input =
         new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, directory + "/day=*");
 
-    assertThatThrownBy(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("day")))
+    assertThatThrownBy(
+            () -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("day"), null))
         .hasMessageContainingAll("day=1", "other files have");
   }
 
@@ -315,10 +350,11 @@ class SparkFileChecksTest {
     SparkInput input = new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, file);
 
     for (String column : List.of("amount", "address")) {
-      assertThatThrownBy(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of(column)))
+      assertThatThrownBy(
+              () -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of(column), null))
           .hasMessageContainingAll("outdated-spark-schema.parquet", column, "outdated type");
     }
-    assertThatCode(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("key")))
+    assertThatCode(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("key"), null))
         .doesNotThrowAnyException();
   }
 
@@ -456,7 +492,8 @@ class SparkFileChecksTest {
     String file = Path.of("src/test/resources/dropped-column.parquet").toAbsolutePath().toString();
     SparkInput input = new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, file);
 
-    assertThatThrownBy(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("x", "y")))
+    assertThatThrownBy(
+            () -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("x", "y"), null))
         .hasMessageContainingAll("'x'", "outdated type");
   }
 
@@ -493,7 +530,7 @@ class SparkFileChecksTest {
 
     assertThat(
             input
-                .selectRecords(KeyDefinition.ofColumn("key"), List.of())
+                .selectRecords(KeyDefinition.ofColumn("key"), List.of(), null)
                 .selection()
                 .valueColumns())
         .containsExactly("x", "y");
@@ -570,5 +607,28 @@ class SparkFileChecksTest {
   private void writeFile(String name, String text) throws IOException {
     Files.createDirectories(directory.resolve(name).getParent());
     Files.writeString(directory.resolve(name), text);
+  }
+
+  private List<String> readPaddedRecords(ZeroPadding mode) throws IOException {
+    return readRecords(SESSION, "parquet", Map.of(), directory.toString(), mode, List.of());
+  }
+
+  private void writeFixedLengthKey(String name, String key, boolean isFromFastparquet)
+      throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message row { required fixed_len_byte_array(3) key; required binary value (STRING); }");
+    Path file = directory.resolve(name);
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      writer.write(new SimpleGroup(schema).append("key", key).append("value", "x"));
+    }
+    if (isFromFastparquet) {
+      // Both names have one length, so the footer stays valid.
+      Files.writeString(
+          file,
+          Files.readString(file, StandardCharsets.ISO_8859_1).replace("parquet-mr ", "fastparquet"),
+          StandardCharsets.ISO_8859_1);
+    }
   }
 }

@@ -313,7 +313,7 @@ class SparkInputTest {
     SparkInput input = new SparkInput(SESSION, "json", Map.of(), LiveManifestLookup.NONE, output);
     assertThat(
             input
-                .selectRecords(KeyDefinition.ofColumn("value"), List.of())
+                .selectRecords(KeyDefinition.ofColumn("value"), List.of(), null)
                 .records()
                 .validateRows(0)
                 .totals()

@@ -312,7 +312,7 @@ public final class ParquetDecoder implements FileDecoder {
   }
 
   private boolean isFromFastparquet() {
-    return String.valueOf(metadata.createdBy()).startsWith("fastparquet");
+    return ZeroPadding.isPaddingWriter(metadata.createdBy());
   }
 
   private ParquetFileReader copyWithSmallPages() throws IOException {

@@ -8,7 +8,6 @@ import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.decoder.FileCalendar;
-import io.flipstore.input.row.Header;
 import java.math.BigInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -60,33 +59,24 @@ final class ParquetValues {
 
   /** fastparquet pads text with zero bytes to the column's length, and its reader removes them. */
   private static ParquetColumn capturePaddedText(BinaryValues values) {
-    return (index, target) ->
-        target.setText(values.buffer(index), values.start(index), getUnpaddedLength(values, index));
+    return (index, target) -> {
+      byte[] buffer = values.buffer(index);
+      int start = values.start(index);
+      target.setText(
+          buffer, start, ZeroPadding.getUnpaddedLength(buffer, start, values.length(index)));
+    };
   }
 
   private ParquetColumn capturePaddedBytes(BinaryValues values, PrimitiveNode schema) {
     return (index, target) -> {
-      int length = getUnpaddedLength(values, index);
-      if (zeroPadding == null && length < values.length(index)) {
-        throw new IllegalArgumentException(
-            "a value of column "
-                + Header.quoteName(schema.name())
-                + " ends in a zero byte, which may be fastparquet's padding. Pass --zero-padding remove if the values have different lengths, or --zero-padding keep if all have "
-                + values.length(index)
-                + " bytes, as digests do");
-      }
-      target.setBinary(values.buffer(index), values.start(index), length);
+      byte[] buffer = values.buffer(index);
+      int start = values.start(index);
+      target.setBinary(
+          buffer,
+          start,
+          ZeroPadding.getStoredLength(
+              zeroPadding, schema.name(), buffer, start, values.length(index)));
     };
-  }
-
-  private static int getUnpaddedLength(BinaryValues values, int index) {
-    byte[] buffer = values.buffer(index);
-    int start = values.start(index);
-    int length = values.length(index);
-    while (length > 0 && buffer[start + length - 1] == 0) {
-      length--;
-    }
-    return length;
   }
 
   private ParquetColumn captureBytes(BinaryValues values, PrimitiveNode schema) {

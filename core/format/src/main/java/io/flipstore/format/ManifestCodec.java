@@ -56,6 +56,13 @@ public final class ManifestCodec {
     for (ColumnStatistics column : manifest.statistics().values()) {
       encodeStatistics(column, root.withArrayProperty("value_statistics").addObject());
     }
+    InputSnapshot snapshot = manifest.statistics().snapshot();
+    if (snapshot != null) {
+      root.putObject("input_snapshot")
+          .put("format", snapshot.format())
+          .put("location", snapshot.location())
+          .put("id", snapshot.id());
+    }
     if (manifest.baseBuildId() != null) {
       root.put("base_build_id", manifest.baseBuildId().toString());
     }
@@ -91,7 +98,8 @@ public final class ManifestCodec {
               getCounts(root, "key_form_counts"),
               root.has("value_statistics")
                   ? getList(root, "value_statistics", ManifestCodec::decodeStatistics)
-                  : List.of()),
+                  : List.of(),
+              root.has("input_snapshot") ? decodeSnapshot(root.get("input_snapshot")) : null),
           root.has("base_build_id") ? BuildId.parse(getText(root, "base_build_id")) : null);
     } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
       throw new CorruptFileException(fileName, String.valueOf(e.getMessage()));
@@ -171,6 +179,11 @@ public final class ManifestCodec {
         getCount(node, "null_count"),
         getCount(node, "row_count"),
         getCounts(node, "form_counts"));
+  }
+
+  private static InputSnapshot decodeSnapshot(JsonNode node) {
+    return new InputSnapshot(
+        getText(node, "format"), getText(node, "location"), getText(node, "id"));
   }
 
   private static PartitionInfo decodePartition(JsonNode node) {

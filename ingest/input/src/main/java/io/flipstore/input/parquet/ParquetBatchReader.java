@@ -29,15 +29,20 @@ final class ParquetBatchReader implements AutoCloseable {
   record Batch(int rowCount, List<ParquetColumn> columns) {}
 
   private final ColumnReaders readers;
-  private final List<SchemaNode> schemas;
+  private final List<ParquetProjection.Member> columns;
+  private final ParquetProjection projection;
   private final ParquetValues primitiveValues;
   private final Map<Integer, ColumnReader> readersByColumnIndex = new HashMap<>();
 
   ParquetBatchReader(
-      ColumnReaders readers, List<SchemaNode> schemas, ParquetValues primitiveValues) {
+      ColumnReaders readers,
+      List<ParquetProjection.Member> columns,
+      ParquetProjection projection,
+      ParquetValues primitiveValues) {
     this.primitiveValues = primitiveValues;
     this.readers = readers;
-    this.schemas = schemas;
+    this.columns = columns;
+    this.projection = projection;
     for (int index = 0; index < readers.getColumnCount(); index++) {
       ColumnReader reader = readers.getColumnReader(index);
       readersByColumnIndex.put(reader.getColumnSchema().columnIndex(), reader);
@@ -50,12 +55,18 @@ final class ParquetBatchReader implements AutoCloseable {
     }
     return new Batch(
         readers.getRecordCount(),
-        schemas.stream().map(schema -> captureMember(schema, 0)).toList());
+        columns.stream().map(column -> captureMember(column, 0)).toList());
   }
 
   @Override
   public void close() throws IOException {
     readers.close();
+  }
+
+  private ParquetColumn captureMember(ParquetProjection.Member member, int layer) {
+    return member.schema() == null
+        ? (index, target) -> target.setObject(member.constant())
+        : captureMember(member.schema(), layer);
   }
 
   private ParquetColumn captureMember(SchemaNode schema, int layer) {
@@ -71,7 +82,9 @@ final class ParquetBatchReader implements AutoCloseable {
   private ParquetColumn captureColumn(SchemaNode schema, int layer) {
     ColumnReader reader = getFirstReader(schema);
     if (schema instanceof PrimitiveNode primitive && layer == reader.getLayerCount()) {
-      return addNulls(primitiveValues.captureValues(reader, primitive), reader.getLeafValidity());
+      return addNulls(
+          projection.promoteValues(primitive, primitiveValues.captureValues(reader, primitive)),
+          reader.getLeafValidity());
     }
     if (!(schema instanceof GroupNode group) || group.isVariant()) {
       throw createUnsupportedError(schema);
@@ -129,12 +142,11 @@ final class ParquetBatchReader implements AutoCloseable {
   }
 
   private ParquetColumn captureStruct(GroupNode schema, int memberLayer) {
+    List<ParquetProjection.Member> children = projection.getMembers(schema);
     byte[][] names =
-        schema.children().stream()
-            .map(child -> child.name().getBytes(UTF_8))
-            .toArray(byte[][]::new);
+        children.stream().map(child -> child.name().getBytes(UTF_8)).toArray(byte[][]::new);
     ParquetColumn[] members =
-        schema.children().stream()
+        children.stream()
             .map(child -> captureMember(child, memberLayer))
             .toArray(ParquetColumn[]::new);
     return (index, target) -> {

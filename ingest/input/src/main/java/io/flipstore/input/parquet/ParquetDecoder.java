@@ -29,6 +29,7 @@ import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Field;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.RowEncoder;
+import io.flipstore.input.table.TableFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -79,19 +81,28 @@ public final class ParquetDecoder implements FileDecoder {
   /** The heap for one entry of a list: its levels and offsets, and copies of its value. */
   private static final int LIST_ENTRY_BYTES = 48;
 
+  /**
+   * The unread rows of {@code batch}, which start at {@code firstIndex}.
+   *
+   * @param firstRow the one-based number in the file of the batch's first row
+   */
+  record Split(ParquetBatchReader.Batch batch, long firstRow, int firstIndex) {}
+
   private final HardwoodContext context;
   private final Path temporaryDirectory;
   private final InputFile file;
   private final ParquetFileReader reader;
   private final FileMetaData metadata;
-  private final List<SchemaNode> columnSchemas;
+  private final ParquetProjection projection;
   private final Header header;
   private final int splitBytes;
   private final long heapBytes;
   private final @Nullable ZeroPadding zeroPadding;
 
   private final AtomicLong readRowCount = new AtomicLong();
+  private List<ParquetProjection.Member> selectedColumns = List.of();
   private List<SchemaNode> selectedSchemas = List.of();
+  private @Nullable LongPredicate deletedRows;
   private @Nullable ParquetBatchReader batchReader;
 
   /** The reader of a copy with small pages, once Hardwood has refused the file's own pages. */
@@ -126,8 +137,12 @@ public final class ParquetDecoder implements FileDecoder {
     heapBytes =
         DECODER_HEAP_BYTES
             + 2 * metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).max().orElse(0);
-    columnSchemas = ParquetTypes.readSchema(reader).getRootNode().children();
-    header = new Header(file.name(), columnSchemas.stream().map(SchemaNode::name).toList(), "");
+    projection = new ParquetProjection(file, ParquetTypes.readSchema(reader).getRootNode());
+    header =
+        new Header(
+            file.name(),
+            projection.getColumns().stream().map(ParquetProjection.Member::name).toList(),
+            "");
   }
 
   private static void checkCodecs(FileMetaData metadata) throws IOException {
@@ -170,8 +185,20 @@ public final class ParquetDecoder implements FileDecoder {
   }
 
   @Override
-  public synchronized void selectColumns(ColumnMapping mapping) throws IOException {
-    selectedSchemas = mapping.getSelectedIndexes(header).stream().map(columnSchemas::get).toList();
+  public void selectColumns(ColumnMapping mapping) throws IOException {
+    selectColumns(mapping.getSelectedIndexes(header));
+  }
+
+  synchronized void selectColumns(List<Integer> indexes) throws IOException {
+    selectedColumns = projection.selectColumns(indexes);
+    selectedSchemas =
+        selectedColumns.stream()
+            .map(ParquetProjection.Member::schema)
+            .filter(Objects::nonNull)
+            .toList();
+    if (file instanceof TableFile tableFile) {
+      deletedRows = tableFile.deletes().loadDeletedRows();
+    }
     if (metadata.numRows() > 0) {
       checkDecimals();
       if (!metadata.rowGroups().isEmpty() && hasLargeLists()) {
@@ -252,7 +279,8 @@ public final class ParquetDecoder implements FileDecoder {
       System.setProperty(CoalescingPolicy.MAX_SPAN_BYTES_PROPERTY, Long.toString(rangeBytes));
       return new ParquetBatchReader(
           builder.build(),
-          selectedSchemas,
+          selectedColumns,
+          projection,
           new ParquetValues(FileCalendar.fromMetadata(this::findMetadata), zeroPadding));
     }
   }
@@ -344,17 +372,16 @@ public final class ParquetDecoder implements FileDecoder {
   @Override
   public Optional<ColumnType> findColumnType(int column) {
     // A writer that infers types from values gives an empty file arbitrary ones.
-    return Optional.of(
-        metadata.numRows() == 0
-            ? ColumnType.UNKNOWN
-            : ParquetTypes.getType(columnSchemas.get(column)));
+    return Optional.of(metadata.numRows() == 0 ? ColumnType.UNKNOWN : projection.getType(column));
   }
 
   /** Returns the columns that Hardwood must read, or an empty list for all of them. */
   private List<String> findProjectedNames() {
-    // If directory names supply all selected columns, one column is read for the row count.
+    // If constants supply all selected columns, one column is read for the row count.
     List<String> names =
-        (selectedSchemas.isEmpty() ? columnSchemas.subList(0, 1) : selectedSchemas)
+        (selectedSchemas.isEmpty()
+                ? reader.getFileSchema().getRootNode().children().subList(0, 1)
+                : selectedSchemas)
             .stream().map(SchemaNode::name).toList();
     // No path of Hardwood can express a name that is empty or has a dot of its own.
     return names.stream().anyMatch(name -> name.isEmpty() || name.contains("."))
@@ -374,30 +401,37 @@ public final class ParquetDecoder implements FileDecoder {
     return (int) Math.min(maxRowCount, 1 + batchBytes / (1 + rowBytes));
   }
 
+  synchronized @Nullable Split readSplit() throws IOException {
+    ParquetBatchReader.Batch batch = readBatch();
+    if (batch == null) {
+      if (readRowCount.get() != metadata.rowGroups().stream().mapToLong(RowGroup::numRows).sum()) {
+        throw new IOException("expected " + metadata.numRows() + " rows, found " + readRowCount);
+      }
+      return null;
+    }
+    long firstRow = batchRowCount - batch.rowCount() + 1;
+    return new Split(batch, firstRow, (int) (readRowCount.getAndSet(batchRowCount) + 1 - firstRow));
+  }
+
   @Override
   public boolean readNextSplit(RowOutput output) throws IOException {
-    ParquetBatchReader.Batch batch;
-    long firstRow;
-    int firstIndex;
-    synchronized (this) {
-      batch = readBatch();
-      if (batch == null) {
-        if (readRowCount.get()
-            != metadata.rowGroups().stream().mapToLong(RowGroup::numRows).sum()) {
-          throw new IOException("expected " + metadata.numRows() + " rows, found " + readRowCount);
-        }
-        return false;
-      }
-      firstRow = batchRowCount - batch.rowCount() + 1;
-      firstIndex = (int) (readRowCount.getAndSet(batchRowCount) + 1 - firstRow);
+    Split split = readSplit();
+    if (split == null) {
+      return false;
     }
+    ParquetBatchReader.Batch batch = split.batch();
+    long firstRow = split.firstRow();
+    LongPredicate deleted = deletedRows;
     RowEncoder encoder = output.encoder();
     Field[] fields =
         encoder.getMapping().getSelectedIndexes(header).stream()
             .map(encoder::getField)
             .toArray(Field[]::new);
     ParquetColumn[] columns = batch.columns().toArray(ParquetColumn[]::new);
-    for (int row = firstIndex; row < batch.rowCount(); row++) {
+    for (int row = split.firstIndex(); row < batch.rowCount(); row++) {
+      if (deleted != null && deleted.test(firstRow - 1 + row)) {
+        continue;
+      }
       for (int index = 0; index < fields.length; index++) {
         columns[index].copyValue(row, fields[index]);
       }

@@ -194,13 +194,19 @@ class ParquetPageSplitterTest {
     return copy;
   }
 
+  private ParquetProjection createProjection(Path file, ParquetFileReader reader)
+      throws IOException {
+    return new ParquetProjection(describeFile(file), reader.getFileSchema().getRootNode());
+  }
+
   private List<String> readValues(Path file) throws IOException {
     List<String> rows = new ArrayList<>();
     try (ParquetFileReader reader = openReader(file);
         ParquetBatchReader batches =
             new ParquetBatchReader(
                 reader.buildColumnReaders(ColumnProjection.all()).build(),
-                reader.getFileSchema().getRootNode().children(),
+                createProjection(file, reader).getColumns(),
+                createProjection(file, reader),
                 new ParquetValues(FileCalendar.fromMetadata(key -> null), ZeroPadding.KEEP))) {
       for (var batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {

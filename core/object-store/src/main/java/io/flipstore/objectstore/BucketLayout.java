@@ -21,6 +21,8 @@ import java.util.Locale;
  * tables/TABLE/versions/dropped.json              drop record
  * tables/TABLE/versions/settings.json            freeze, policy and dataset
  * tables/TABLE/versions/snapshots/ZXID-REVISION.json   settings and version history
+ * tables/TABLE/versions/suppression/commits/SEQUENCE.json   see {@link SuppressionStore}
+ * tables/TABLE/versions/suppression/files/SHA256
  * servers/ZXID-REVISION.json                      registered servers
  * endpoints/COUNT/marker-K.json, complete-K.json  see {@link EndpointMarkers}
  * </pre>
@@ -99,6 +101,10 @@ public final class BucketLayout {
 
   public static String getSnapshotsPrefix(String table) {
     return getVersionsPrefix(table) + "snapshots/";
+  }
+
+  static String getSuppressionPrefix(String table) {
+    return getVersionsPrefix(table) + "suppression/";
   }
 
   private static String getTablePrefix(String table) {

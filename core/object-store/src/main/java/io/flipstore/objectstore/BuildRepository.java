@@ -346,7 +346,7 @@ public final class BuildRepository {
   /** Returns the version numbers that have a publish record, in ascending order. */
   public List<Long> listVersions(String table) throws IOException {
     String prefix = BucketLayout.getVersionsPrefix(table);
-    return store.list(prefix).stream()
+    return store.listFiles(prefix).stream()
         .map(object -> PUBLISH_RECORD.matcher(object.key().substring(prefix.length())))
         .filter(Matcher::matches)
         .map(matcher -> Long.parseLong(matcher.group(1)))

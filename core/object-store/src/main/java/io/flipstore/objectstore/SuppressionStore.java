@@ -1,0 +1,194 @@
+package io.flipstore.objectstore;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.flipstore.format.Sha256;
+import io.flipstore.format.suppression.SuppressionList;
+import io.flipstore.format.suppression.SuppressionManifest;
+import io.flipstore.format.suppression.SuppressionManifest.SegmentInfo;
+import io.flipstore.format.suppression.SuppressionSegment;
+import io.flipstore.protocol.routing.SuppressionListId;
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.lang.ref.SoftReference;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * One table's suppression lists in the bucket. Thread-safe.
+ *
+ * <p>A list is a manifest and its segments, which anyone may upload and which have no effect. The
+ * leader writes a commit record for a list that it has committed, and the record with the highest
+ * sequence names the current list. So a former leader's late write replaces nothing.
+ */
+public final class SuppressionStore {
+  private static final Pattern COMMIT_NAME = Pattern.compile("[0-9]{19}\\.json");
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private record CommitRecord(long sequence, int keyCount, String digest) {}
+
+  /** Lets successive changes of a large list read only its new segments. */
+  private final Map<Sha256, Reference<SuppressionSegment>> segmentsByDigest =
+      new ConcurrentHashMap<>();
+
+  private final BlobStore store;
+  private final RecordStore records;
+  private final String table;
+  private final String commitsPrefix;
+  private final String filesPrefix;
+
+  public SuppressionStore(BlobStore store, String table) {
+    this.store = store;
+    this.table = table;
+    records = new RecordStore(store, MAPPER);
+    commitsPrefix = BucketLayout.getSuppressionPrefix(table) + "commits/";
+    filesPrefix = BucketLayout.getSuppressionPrefix(table) + "files/";
+  }
+
+  /**
+   * Returns the list with every acknowledged change, which is empty if the table has none. Whatever
+   * reads a build's rows for a user must leave its keys out. It fails if the list is unreadable.
+   */
+  public SuppressionList readCurrentList() throws IOException {
+    SuppressionListId id = readCurrentId();
+    while (true) {
+      try {
+        return readList(id);
+      } catch (BlobNotFoundException e) {
+        SuppressionListId newest = readCurrentId(); // The cleanup deletes replaced files.
+        if (newest.equals(id)) {
+          throw e;
+        }
+        id = newest;
+      }
+    }
+  }
+
+  public SuppressionList readList(SuppressionListId id) throws IOException {
+    if (id.isNone()) {
+      return SuppressionList.EMPTY;
+    }
+    SuppressionManifest manifest = readManifest(id.digest());
+    List<SuppressionSegment> segments = new ArrayList<>();
+    for (SegmentInfo info : manifest.segments()) {
+      segments.add(readSegment(info));
+    }
+    return new SuppressionList(manifest.hasher(), segments);
+  }
+
+  public SuppressionListId readCurrentId() throws IOException {
+    List<BlobInfo> commits = listCommits();
+    if (commits.isEmpty()) {
+      return SuppressionListId.NONE;
+    }
+    String key = commits.get(commits.size() - 1).key();
+    CommitRecord commit =
+        records
+            .readRecord(key, CommitRecord.class)
+            .orElseThrow(() -> new BlobNotFoundException(key))
+            .value();
+    return new SuppressionListId(commit.sequence(), commit.keyCount(), commit.digest());
+  }
+
+  /** Only a leader calls this, for a list in its committed state. */
+  public void writeCommitRecord(SuppressionListId id) throws IOException {
+    if (!id.isNone()) {
+      records.writeRecord(
+          commitsPrefix + String.format(Locale.ROOT, "%019d.json", id.sequence()),
+          new CommitRecord(id.sequence(), id.keyCount(), id.digest()));
+    }
+  }
+
+  public SuppressionManifest readManifest(String digest) throws IOException {
+    Sha256 parsed = Sha256.parse(digest);
+    return SuppressionManifest.decodeFile(readFile(parsed), parsed);
+  }
+
+  public SuppressionSegment readSegment(SegmentInfo info) throws IOException {
+    Reference<SuppressionSegment> cached = segmentsByDigest.get(info.digest());
+    SuppressionSegment segment = cached == null ? null : cached.get();
+    if (segment == null || segment.getHashCount() != info.hashCount()) {
+      segment = SuppressionSegment.decodeFile(readFile(info.digest()), info);
+      segmentsByDigest.put(info.digest(), new SoftReference<>(segment));
+    }
+    return segment;
+  }
+
+  /** Drops the cached segments that {@code manifest} lacks. */
+  public void retainCachedSegments(SuppressionManifest manifest) {
+    segmentsByDigest
+        .keySet()
+        .retainAll(
+            manifest.segments().stream().map(SegmentInfo::digest).collect(Collectors.toSet()));
+  }
+
+  /** Returns a manifest or a segment, which the caller must verify. */
+  public byte[] readFile(Sha256 digest) throws IOException {
+    String key = getFileKey(digest);
+    return store
+        .get(key, SuppressionSegment.MAX_FILE_BYTES)
+        .orElseThrow(() -> new BlobNotFoundException(key));
+  }
+
+  public String getFileKey(Sha256 digest) {
+    return filesPrefix + digest;
+  }
+
+  Sha256 writeFile(byte[] content) throws IOException {
+    Sha256 digest = Sha256.hashBytes(content);
+    store.put(getFileKey(digest), content);
+    return digest;
+  }
+
+  /** Lists the files and the replaced commit records that were written before {@code cutoff}. */
+  public List<String> listOldObjects(Instant cutoff) throws IOException {
+    List<BlobInfo> objects = new ArrayList<>(listCommits());
+    if (!objects.isEmpty()) {
+      objects.remove(objects.size() - 1);
+    }
+    objects.addAll(store.list(filesPrefix));
+    return objects.stream()
+        .filter(object -> object.lastModified().isBefore(cutoff))
+        .map(BlobInfo::key)
+        .toList();
+  }
+
+  /**
+   * Deletes those of {@code keys} that neither the current list nor one of {@code keptLists} has.
+   */
+  public void deleteUnusedObjects(List<String> keys, Collection<SuppressionListId> keptLists)
+      throws IOException {
+    Set<SuppressionListId> lists = new HashSet<>(keptLists);
+    lists.add(readCurrentId());
+    lists.remove(SuppressionListId.NONE);
+    Set<String> unusedKeys = new HashSet<>(keys);
+    for (SuppressionListId id : lists) {
+      unusedKeys.remove(getFileKey(Sha256.parse(id.digest())));
+      readManifest(id.digest())
+          .segments()
+          .forEach(info -> unusedKeys.remove(getFileKey(info.digest())));
+    }
+    store.deleteAll(List.copyOf(unusedKeys));
+  }
+
+  public String getTable() {
+    return table;
+  }
+
+  private List<BlobInfo> listCommits() throws IOException {
+    return store.list(commitsPrefix).stream()
+        .filter(
+            object -> COMMIT_NAME.matcher(object.key().substring(commitsPrefix.length())).matches())
+        .toList();
+  }
+}

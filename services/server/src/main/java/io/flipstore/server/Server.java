@@ -5,6 +5,7 @@ import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.objectstore.BufferedSocketFactory;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
@@ -122,7 +123,7 @@ public final class Server implements AutoCloseable {
       FileSources sources =
           new FileSources(
               blobStore,
-              new ServiceClient(configuration),
+              new ServiceClient(configuration, BufferedSocketFactory::new),
               settings,
               transfers.statistics(),
               transfers.pacer().getDownloadLimiter(),

@@ -41,4 +41,28 @@ class LateLookupsTest extends ServerFixture {
     blobStore.fault = FaultyBlobStore.Fault.NONE;
     server.waitUntilReady(next);
   }
+
+  /** At the rate that the lookups tolerate, the download would take 16 s. */
+  @Test
+  void downloadMeetsAShortDeadlineWhileEveryLookupIsLate() throws IOException {
+    TestServer server =
+        startServer("server.base_network_rate=16MB", "server.read_latency_target=0ms");
+    Manifest live = activateBuild(uploadBuild(1));
+    Manifest next = uploadBuild(1, 2 * FILE_BYTES);
+    waitUntil(() -> {
+      server.assertAnswersKeys(1, live);
+      assertThat(server.readMetric("transfer_limit_bytes_per_second"))
+          .isEqualTo(MIN_BYTES_PER_SECOND);
+    });
+
+    Instant deadline = Instant.now().plusSeconds(10);
+    coordinator.setDeadline(2, deadline);
+    coordinator.putVersion(2, next, VersionPhase.DOWNLOADING, false, 0);
+    while (server.getLastHeartbeat().builds().stream()
+        .noneMatch(report ->
+            report.buildId().equals(next.buildId()) && !report.readyPartitions().isEmpty())) {
+      assertThat(Instant.now()).isBefore(deadline);
+      server.assertAnswersKeys(1, live);
+    }
+  }
 }

@@ -10,6 +10,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +41,18 @@ public final class ServiceClient {
   private final @Nullable SSLSocketFactory socketFactory;
 
   public ServiceClient(Configuration configuration) {
+    this(configuration, UnaryOperator.identity());
+  }
+
+  /** With TLS, it creates its sockets with the result of {@code factoryDecorator}. */
+  public ServiceClient(
+      Configuration configuration, UnaryOperator<SSLSocketFactory> factoryDecorator) {
     this.configuration = configuration;
     socketFactory =
-        configuration.findTls().map(tls -> tls.createSslContext().getSocketFactory()).orElse(null);
+        configuration
+            .findTls()
+            .map(tls -> factoryDecorator.apply(tls.createSslContext().getSocketFactory()))
+            .orElse(null);
   }
 
   public <T> T getJson(String address, String path, Class<T> responseType, Duration timeout)

@@ -14,6 +14,7 @@ import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.LookupServer;
+import io.flipstore.server.lookup.cache.KeyProber;
 import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.VersionTraffic;
 import io.flipstore.server.lookup.system.BackgroundLoop;
@@ -49,7 +50,8 @@ public final class CanarySampler implements AutoCloseable {
   private final BackgroundLoop loop;
   private volatile Map<VersionTraffic, CanaryReport> reports = Map.of();
 
-  /** Only the loop uses it. */
+  // Only the loop uses these.
+  private final KeyProber localProber;
   private Map<VersionTraffic, KeyComparison> comparisons = Map.of();
 
   /** {@code lookupPacer} blocks until the server may do the given number of background lookups. */
@@ -62,6 +64,7 @@ public final class CanarySampler implements AutoCloseable {
     this.state = state;
     this.lookupServer = lookupServer;
     this.peerClient = peerClient;
+    localProber = lookupServer.createProber();
     loop = new BackgroundLoop("canary-sampler", this::runRound);
     loop.start();
   }
@@ -186,7 +189,7 @@ public final class CanarySampler implements AutoCloseable {
   private List<ProbeResult> sendRequest(ServerInfo server, ProbeRequest request)
       throws IOException {
     if (server.equals(state.getView().assignment().getSelf())) {
-      return request.probeKeys(lookupServer.createProber());
+      return request.probeKeys(localProber);
     }
     return List.of(
         peerClient.postJson(

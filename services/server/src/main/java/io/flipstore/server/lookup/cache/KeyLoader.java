@@ -58,6 +58,7 @@ final class KeyLoader implements AutoCloseable {
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("cache-loader").daemon().factory());
 
+  private final KeyProber ringProber;
   private boolean shouldOpenRing;
   private @Nullable RingLoader ringLoader;
 
@@ -65,6 +66,7 @@ final class KeyLoader implements AutoCloseable {
     shouldOpenRing = usesIoUring;
     this.cache = cache;
     this.catalog = catalog;
+    ringProber = new KeyProber(cache, catalog);
   }
 
   /**
@@ -78,11 +80,15 @@ final class KeyLoader implements AutoCloseable {
             System.nanoTime() + duration.toNanos());
     RingLoader ring = findRingLoader();
     if (ring != null) {
-      loadKeys(batches, budget, ring::startRead);
+      loadKeys(batches, budget, ringProber, ring::startRead);
       ring.completeReads();
       return;
     }
-    Runnable task = () -> loadKeys(batches, budget, new KeyProber(cache, catalog)::loadRecord);
+    Runnable task =
+        () -> {
+          KeyProber prober = new KeyProber(cache, catalog);
+          loadKeys(batches, budget, prober, prober::loadRecord);
+        };
     Stream.generate(() -> CompletableFuture.runAsync(task, executor))
         .limit((long) Math.ceil(readsPerSecond / READS_PER_THREAD_SECOND))
         .toList()
@@ -103,7 +109,7 @@ final class KeyLoader implements AutoCloseable {
     if (shouldOpenRing) {
       shouldOpenRing = false;
       try {
-        ringLoader = new RingLoader(IoUring.open(), new KeyProber(cache, catalog));
+        ringLoader = new RingLoader(IoUring.open(), ringProber);
       } catch (IOException e) {
         LOG.info("Cache warming uses blocking reads: {}", e.getMessage());
       }
@@ -119,8 +125,8 @@ final class KeyLoader implements AutoCloseable {
     }
   }
 
-  private void loadKeys(List<Batch> batches, ReadBudget budget, RecordLoader loader) {
-    KeyProber prober = new KeyProber(cache, catalog);
+  private void loadKeys(
+      List<Batch> batches, ReadBudget budget, KeyProber prober, RecordLoader loader) {
     for (Batch batch : batches) {
       for (int index; (index = batch.nextIndex.getAndIncrement()) < batch.keys.size(); ) {
         byte[] key = batch.keys.get(index);

@@ -171,6 +171,14 @@ class LookupTest {
     assertThat(client.getMetrics().retryCount()).isZero();
   }
 
+  @Test
+  void reportsAnExceededRateWithoutRetry() {
+    cluster.setLookupHandlers(lookup -> lookup.sendError(ErrorCode.RATE_LIMITED, 0));
+    FlipstoreClient client = cluster.connectClient();
+    assertThatThrownBy(() -> client.get(TABLE, "key")).isInstanceOf(RateLimitedException.class);
+    assertThat(client.getMetrics().retryCount()).isZero();
+  }
+
   private static long countIoThreads() {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().startsWith("flipstore-client-io"))

@@ -23,4 +23,8 @@ public interface RequestObserver {
 
   /** Returns true to end a call that waits for routing. It is polled twice a second. */
   boolean isAbandoned();
+
+  default ProxiedCaller getCaller() {
+    return ProxiedCaller.NONE;
+  }
 }

@@ -270,7 +270,9 @@ final class IoWorker implements ConnectionListener {
       try {
         // The other errors do not depend on the routing, and are not worth a handshake.
         if (endpoint.getConnection() != null
-            || (error.code() != ErrorCode.OVERLOADED && error.code() != ErrorCode.READ_FAILED)) {
+            || (error.code() != ErrorCode.OVERLOADED
+                && error.code() != ErrorCode.RATE_LIMITED
+                && error.code() != ErrorCode.READ_FAILED)) {
           subscription.requestRevision(endpoint, error.routingRevision(), nowNanos);
         }
         dispatcher.handleError(frame, error, nowNanos);

@@ -56,7 +56,9 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
     lane = lookup.lane;
     endpoint = window.backend.endpoint;
     previous = lookup.lastAttempt;
-    isLatencySample = lane == Lane.INTERACTIVE || (lane == Lane.BATCH && window.isIdle());
+    isLatencySample =
+        lane == Lane.INTERACTIVE
+            || (lane == Lane.BATCH && window.isIdle() && !lookup.request.getCaller().isBatch());
   }
 
   /** Returns the part of its wait that the client's own lookups do not explain. */
@@ -122,6 +124,7 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
       return;
     }
     Request<?> request = lookup.request;
+    int frameIndex = out.writerIndex();
     Frames.writeTimedLookup(
         out,
         requestId,
@@ -131,5 +134,10 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
         request.getRemainingNanos(sentNanos),
         request.getMaxWaitNanos(/* isRetry= */ previous != null, sentNanos),
         lane);
+    long callerId = request.getCaller().id();
+    int cachedCount = previous == null ? request.cachedCount : 0;
+    if ((callerId != 0 || cachedCount > 0) && endpoint.acceptsLookupFlags()) {
+      Frames.addLookupOrigin(out, frameIndex, callerId, cachedCount);
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.RateLimitedException;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.RoutingState;
@@ -232,6 +233,8 @@ public final class Dispatcher implements Router {
             && attempt.endpoint.recordRoutingLag(error.routingRevision(), nowNanos);
     if (error.code() == ErrorCode.PERMISSION_DENIED && !lookup.isDone) {
       failRequest(lookup.request, Failures.createAccessDenied(lookup.request.table));
+    } else if (error.code() == ErrorCode.RATE_LIMITED && !lookup.isDone) {
+      failRequest(lookup.request, new RateLimitedException(error.message()));
     }
     retries.endAttempt(attempt, Attempt.Outcome.ERROR, nowNanos);
   }

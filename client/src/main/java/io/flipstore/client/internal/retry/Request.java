@@ -1,6 +1,7 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.ProxiedCaller;
 import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.client.internal.support.TimerQueue;
@@ -26,6 +27,9 @@ public final class Request<T> extends TimerQueue.Entry {
   private final Function<LookupResult[], T> resultMapper;
 
   public @Nullable RequestObserver observer;
+
+  /** The calls for its single key that the client has answered since it last sent that key. */
+  int cachedCount;
 
   /** The keys that count toward {@code max_pending_lookups}. */
   int pendingKeyCount;
@@ -70,8 +74,15 @@ public final class Request<T> extends TimerQueue.Entry {
     pendingKeyCount = keys.length;
   }
 
+  ProxiedCaller getCaller() {
+    return observer == null ? ProxiedCaller.NONE : observer.getCaller();
+  }
+
+  /** Servers delay a batch caller, whose lookups must not fill the window of the other callers. */
   Lane getLane() {
-    return keys.length > MAX_SMALL_BATCH_KEYS ? Lane.BATCH : Lane.INTERACTIVE;
+    return keys.length > MAX_SMALL_BATCH_KEYS || getCaller().isBatch()
+        ? Lane.BATCH
+        : Lane.INTERACTIVE;
   }
 
   long getRemainingNanos(long nowNanos) {

@@ -162,6 +162,16 @@ public final class Endpoint {
     }
   }
 
+  /**
+   * Returns whether the server knows the flags in a lookup's lane byte. They belong to the same
+   * release as tickets and datagrams.
+   */
+  public boolean acceptsLookupFlags() {
+    return (connection != null && connection.isEstablished())
+        ? connection.issuesTickets()
+        : findUsableLink() != null;
+  }
+
   /** Records that another replica has answered a lookup that this one got first. */
   public void recordLostRace(long nowNanos) {
     long waitNanos = getReplyWaitNanos(nowNanos);

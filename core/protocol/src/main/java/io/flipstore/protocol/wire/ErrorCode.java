@@ -19,5 +19,7 @@ public enum ErrorCode {
   /** The disk read failed or its checksum did not match. */
   READ_FAILED,
   /** A bounded queue is full. */
-  OVERLOADED
+  OVERLOADED,
+  /** The token is over its rate. Release 0.4.0 reads it as {@link #OVERLOADED}. */
+  RATE_LIMITED
 }

@@ -20,6 +20,9 @@ import io.netty.buffer.ByteBuf;
  * +---------+----------+-----+---------+----------+------+   times are in microseconds
  * </pre>
  *
+ * <p>The high four bits of the lane byte are flags, which release 0.4.0 rejects. With {@link
+ * #ORIGIN_FLAG}, a caller id (64 bits) and a count of cached answers (32 bits) follow the key.
+ *
  * <p>The frame size includes the header. The build id is the result of {@link
  * io.flipstore.protocol.BuildId#getQualifiedId}, so it names the table too. The {@code get} methods
  * take the index of the frame's first byte and allocate nothing.
@@ -47,9 +50,15 @@ public final class Frames {
   private static final int MAX_WAIT_OFFSET = -5;
   private static final int LANE_OFFSET = -1;
   private static final int TRAILER_BYTES = 9;
+  private static final int CALLER_ID_OFFSET = -21;
+  private static final int CACHED_COUNT_OFFSET = -13;
+  static final int ORIGIN_BYTES = 12;
+
+  private static final int LANE_MASK = 0x0F;
+  private static final int ORIGIN_FLAG = 0x80;
 
   public static final int MAX_REQUEST_BYTES =
-      LOOKUP_KEY_OFFSET + Limits.MAX_KEY_BYTES + TRAILER_BYTES;
+      LOOKUP_KEY_OFFSET + Limits.MAX_KEY_BYTES + ORIGIN_BYTES + TRAILER_BYTES;
   public static final int MAX_REPLY_BYTES = HEADER_BYTES + Limits.MAX_VALUE_BYTES;
 
   /**
@@ -132,10 +141,42 @@ public final class Frames {
     Fields.writeEnum(out.writeInt(toMicros(timeoutNanos)).writeInt(toMicros(maxWaitNanos)), lane);
   }
 
+  /**
+   * Adds its origin to the TIMED_LOOKUP frame at {@code frameIndex}, which is the last in {@code
+   * out}.
+   *
+   * @param callerId the first 8 bytes of the SHA-256 of the token on whose behalf a proxy sends the
+   *     lookup, or 0
+   * @param cachedCount the calls for this key that the client has answered without a server
+   */
+  public static void addLookupOrigin(ByteBuf out, int frameIndex, long callerId, int cachedCount) {
+    int endIndex = out.writerIndex();
+    long timeLimits = out.getLong(endIndex + TIMEOUT_OFFSET);
+    int laneByte = out.getByte(endIndex + LANE_OFFSET);
+    out.writerIndex(endIndex - TRAILER_BYTES).writeLong(callerId).writeInt(cachedCount);
+    out.writeLong(timeLimits).writeByte(laneByte | ORIGIN_FLAG);
+    out.setInt(frameIndex, out.writerIndex() - frameIndex);
+  }
+
+  public static boolean hasLookupOrigin(ByteBuf in, int frameIndex) {
+    return (in.getByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET) & ORIGIN_FLAG) != 0;
+  }
+
+  /** The frame must {@linkplain #hasLookupOrigin have an origin}. */
+  public static long getLookupCallerId(ByteBuf in, int frameIndex) {
+    return in.getLong(frameIndex + in.getInt(frameIndex) + CALLER_ID_OFFSET);
+  }
+
+  /** The frame must {@linkplain #hasLookupOrigin have an origin}. */
+  public static long getLookupCachedCount(ByteBuf in, int frameIndex) {
+    return in.getUnsignedInt(frameIndex + in.getInt(frameIndex) + CACHED_COUNT_OFFSET);
+  }
+
   /** Returns the key length of a TIMED_LOOKUP frame. Call it first: it checks the frame's size. */
   public static int getLookupKeyLength(ByteBuf in, int frameIndex) {
     int frameSize = in.getInt(frameIndex);
-    int fixedBytes = LOOKUP_KEY_OFFSET + TRAILER_BYTES;
+    int fixedBytes =
+        LOOKUP_KEY_OFFSET + TRAILER_BYTES + (hasLookupOrigin(in, frameIndex) ? ORIGIN_BYTES : 0);
     if (frameSize < fixedBytes || frameSize > fixedBytes + Limits.MAX_KEY_BYTES) {
       throw new ProtocolException(
           "TIMED_LOOKUP frame has %d bytes, expected %d to %d"
@@ -154,7 +195,7 @@ public final class Frames {
 
   public static Lane getLookupLane(ByteBuf in, int frameIndex) {
     return Fields.decodeEnum(
-        in.getUnsignedByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET), LANES);
+        in.getUnsignedByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET) & LANE_MASK, LANES);
   }
 
   private static int toMicros(long nanos) {

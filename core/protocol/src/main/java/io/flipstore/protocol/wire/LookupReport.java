@@ -21,7 +21,8 @@ public record LookupReport(String zone, Map<String, LookupHistogram> tables, lon
   private static final String AGE_ENTRY_NAME = "";
 
   /** Leaves space for one more table, which takes less than 600 bytes. */
-  private static final int FRAME_SPLIT_BYTES = Frames.MAX_REQUEST_BYTES - 1024;
+  private static final int FRAME_SPLIT_BYTES =
+      Frames.MAX_REQUEST_BYTES - Frames.ORIGIN_BYTES - 1024;
 
   public LookupReport(String zone, Map<String, LookupHistogram> tables) {
     this(zone, tables, 0);

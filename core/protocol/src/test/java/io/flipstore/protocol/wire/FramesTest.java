@@ -39,6 +39,30 @@ class FramesTest {
   }
 
   @Test
+  void originKeepsTheOtherFieldsOfALookup() {
+    ByteBuf out = Unpooled.buffer().writeByte(0);
+    Frames.writeTimedLookup(out, 3, 5, -6, new byte[4], 9000, 3000, Lane.BATCH);
+    assertThat(Frames.hasLookupOrigin(out, 1)).isFalse();
+    Frames.addLookupOrigin(out, 1, -77, 1234);
+    assertThat(Frames.hasLookupOrigin(out, 1)).isTrue();
+    assertThat(Frames.getLookupCallerId(out, 1)).isEqualTo(-77);
+    assertThat(Frames.getLookupCachedCount(out, 1)).isEqualTo(1234);
+    assertThat(decodeFrames(out.skipBytes(1)))
+        .containsExactly(List.of(4, 5L, -6L, 9000L, 3000L, Lane.BATCH));
+  }
+
+  @Test
+  void rateLimitIsAnOverloadWithoutItsLastByte() {
+    ErrorReply error = new ErrorReply(ErrorCode.RATE_LIMITED, 7, 0, "limit");
+    ByteBuf out = Unpooled.buffer();
+    error.writeFrame(out, 1);
+    assertThat(ErrorReply.readPayload(Frames.slicePayload(out, 0))).isEqualTo(error);
+    ByteBuf payload = Frames.slicePayload(out, 0);
+    assertThat(ErrorReply.readPayload(payload.writerIndex(payload.writerIndex() - 1)))
+        .isEqualTo(new ErrorReply(ErrorCode.OVERLOADED, 7, 0, "limit"));
+  }
+
+  @Test
   void namesBothVersionsOnAMismatch() {
     ByteBuf frames = encodeFrames().setShort(Frames.HEADER_BYTES + Integer.BYTES, 3);
     assertThatThrownBy(() -> decodeFrames(frames))

@@ -120,6 +120,9 @@ final class ClusterSetup {
         settings.getInt("partitions") == 0
             ? List.of()
             : List.of("--partitions=" + settings.getInt("partitions")),
+        settings.getInt("small_table_keys") == 0
+            ? List.of()
+            : List.of("--small-table-keys=" + settings.getInt("small_table_keys")),
         settings.getInt("changed_percent") == 100
             ? List.of()
             : List.of("--changed-percent=" + settings.getInt("changed_percent")),

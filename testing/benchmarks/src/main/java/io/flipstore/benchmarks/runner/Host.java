@@ -64,6 +64,7 @@ record Host(
         RecordShape.BINARY,
         Long.parseLong(settings.getText("keys")),
         settings.getInt("tables"),
-        settings.getInt("changed_percent"));
+        settings.getInt("changed_percent"),
+        settings.getInt("small_table_keys"));
   }
 }

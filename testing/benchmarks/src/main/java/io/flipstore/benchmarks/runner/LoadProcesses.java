@@ -3,6 +3,7 @@ package io.flipstore.benchmarks.runner;
 import io.flipstore.benchmarks.runner.Topology.Node;
 import io.flipstore.benchmarks.runner.Topology.Role;
 import io.flipstore.load.generator.KeyDistribution;
+import io.flipstore.load.generator.Skew;
 import io.flipstore.load.generator.Workload;
 import io.flipstore.load.history.HistoryEvent.TargetKind;
 import io.flipstore.runtime.Json;
@@ -109,7 +110,20 @@ final class LoadProcesses implements AutoCloseable {
         settings.getInt("batch_size"),
         Math.max(1, settings.getInt("overload_percent") / 50.0),
         5,
-        settings.getInt("rate_increase") * requestsPerKey);
+        settings.getInt("rate_increase") * requestsPerKey,
+        createSkew(settings));
+  }
+
+  private static Skew createSkew(Settings settings) {
+    double smallTableFraction = Double.parseDouble(settings.getText("small_table_fraction"));
+    if (smallTableFraction > 0 && settings.getInt("small_table_keys") == 0) {
+      throw new IllegalArgumentException(
+          "small_table_fraction requires a positive small_table_keys");
+    }
+    return new Skew(
+        Double.parseDouble(settings.getText("hot_key_fraction")),
+        settings.getInt("hot_key_seconds"),
+        smallTableFraction);
   }
 
   List<Long> getGeneratorPids() {

@@ -43,6 +43,7 @@ final class Runner {
           "base_port",
           "keys",
           "tables",
+          "small_table_keys",
           "partitions",
           "seed",
           "changed_percent",

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
  *
  * <p>A single table is called {@code name}. Several are called {@code name-00}, {@code name-01} and
  * so on, and the size of table {@code i} is proportional to {@code 1 / sqrt(i + 1)}.
+ *
+ * @param smallTableKeyCount if positive, the records of a further table, {@code name-small}
  */
 public record Dataset(
     String name,
@@ -17,14 +19,30 @@ public record Dataset(
     RecordShape shape,
     long keyCount,
     int tableCount,
-    double changedPercent) {
+    double changedPercent,
+    long smallTableKeyCount) {
   private static final int MAX_TABLE_COUNT = 1000;
 
   public Dataset {
+    if (smallTableKeyCount < 0) {
+      throw new IllegalArgumentException(
+          "Invalid small table key count " + smallTableKeyCount + ": expected at least 0");
+    }
     if (tableCount < 1 || tableCount > MAX_TABLE_COUNT) {
       throw new IllegalArgumentException(
           "Invalid table count " + tableCount + ": expected 1 to " + MAX_TABLE_COUNT);
     }
+  }
+
+  /** A dataset without a small table. */
+  public Dataset(
+      String name,
+      long seed,
+      RecordShape shape,
+      long keyCount,
+      int tableCount,
+      double changedPercent) {
+    this(name, seed, shape, keyCount, tableCount, changedPercent, 0);
   }
 
   /** A dataset in which every value changes with every generation. */
@@ -37,8 +55,17 @@ public record Dataset(
     return new Dataset(table, 1, RecordShape.BINARY, keyCount, 1);
   }
 
-  /** Returns the tables, largest first. */
+  /** Returns the tables, largest first, and then the small table if there is one. */
   public List<GeneratedTable> getTables() {
+    List<GeneratedTable> tables = new ArrayList<>(getMainTables());
+    if (smallTableKeyCount > 0) {
+      tables.add(
+          new GeneratedTable(seed, name + "-small", shape, smallTableKeyCount, changedPercent));
+    }
+    return List.copyOf(tables);
+  }
+
+  private List<GeneratedTable> getMainTables() {
     if (tableCount == 1) {
       return List.of(new GeneratedTable(seed, name, shape, keyCount, changedPercent));
     }

@@ -16,11 +16,8 @@ import java.util.concurrent.CompletionException;
 
 /** Sends requests through one instance of the Java client. */
 public final class ClientTarget implements LoadTarget {
-  /** Found by reflection, because benchmarks run this class on the client jars of any release. */
-  private static final Optional<Method> PING_COUNT_ACCESSOR =
-      Arrays.stream(ClientMetrics.class.getMethods())
-          .filter(method -> method.getName().equals("pingCount"))
-          .findAny();
+  private static final Optional<Method> PING_COUNT_ACCESSOR = findAccessor("pingCount");
+  private static final Optional<Method> CACHE_HIT_COUNT_ACCESSOR = findAccessor("cacheHitCount");
 
   private final String zone;
   private final FlipstoreClient client;
@@ -84,7 +81,11 @@ public final class ClientTarget implements LoadTarget {
   public Statistics getStatistics() {
     ClientMetrics metrics = client.getMetrics();
     long requestCount =
-        metrics.lookupCount() + metrics.hedgeCount() + metrics.retryCount() + getPingCount(metrics);
+        metrics.lookupCount()
+            + metrics.hedgeCount()
+            + metrics.retryCount()
+            + readCount(PING_COUNT_ACCESSOR, metrics)
+            - readCount(CACHE_HIT_COUNT_ACCESSOR, metrics);
     return new Statistics(
         metrics.lookupCount(),
         requestCount,
@@ -98,11 +99,18 @@ public final class ClientTarget implements LoadTarget {
     client.close();
   }
 
-  private static long getPingCount(ClientMetrics metrics) {
+  /** Uses reflection, because benchmarks run this class on the client jars of any release. */
+  private static Optional<Method> findAccessor(String name) {
+    return Arrays.stream(ClientMetrics.class.getMethods())
+        .filter(method -> method.getName().equals(name))
+        .findAny();
+  }
+
+  private static long readCount(Optional<Method> accessor, ClientMetrics metrics) {
     try {
-      return PING_COUNT_ACCESSOR.isEmpty() ? 0 : (long) PING_COUNT_ACCESSOR.get().invoke(metrics);
+      return accessor.isEmpty() ? 0 : (long) accessor.get().invoke(metrics);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Cannot call ClientMetrics.pingCount", e);
+      throw new LinkageError("Cannot call " + accessor, e);
     }
   }
 

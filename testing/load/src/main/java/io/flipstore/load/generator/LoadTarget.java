@@ -21,7 +21,7 @@ public interface LoadTarget extends AutoCloseable {
   /**
    * Counters since the target was created.
    *
-   * @param requestCount the lookups plus their hedges, retries and pings
+   * @param requestCount the lookups plus their hedges, retries and pings, without cache hits
    * @param connectionCount the connections that are open now
    */
   record Statistics(

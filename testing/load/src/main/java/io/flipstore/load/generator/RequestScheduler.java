@@ -114,11 +114,9 @@ final class RequestScheduler implements Runnable {
 
   private void sendRequest(
       LoadClient client, KeySampler sampler, long intendedNanos, Continuation continuation) {
-    int tableIndex = sampler.drawTableIndex();
     long[] keyIndexes = new long[workload.batchSize()];
-    for (int position = 0; position < keyIndexes.length; position++) {
-      keyIndexes[position] = sampler.drawKeyIndex(tableIndex);
-    }
+    int tableIndex =
+        sampler.drawRequest(workload.skew(), LoadClock.toEpochMillis(intendedNanos), keyIndexes);
     new CheckedRequest(client, checkers.get(tableIndex), keyIndexes, intendedNanos, continuation)
         .sendToTarget();
   }

@@ -22,7 +22,8 @@ public record Workload(
     int batchSize,
     double burstFactor,
     int burstSeconds,
-    double rateIncrease) {
+    double rateIncrease,
+    Skew skew) {
   private static final long PERIOD_SECONDS = 10;
 
   public Workload {
@@ -33,6 +34,28 @@ public record Workload(
     checkRange("burst factor", burstFactor, 1, 100);
     checkRange("burst seconds", burstSeconds, 1, 9);
     checkRange("rate increase", rateIncrease, 0, 100_000_000);
+  }
+
+  /** A workload in which all requests follow {@code distribution}. */
+  public Workload(
+      double requestsPerSecond,
+      int concurrency,
+      KeyDistribution distribution,
+      double absentFraction,
+      int batchSize,
+      double burstFactor,
+      int burstSeconds,
+      double rateIncrease) {
+    this(
+        requestsPerSecond,
+        concurrency,
+        distribution,
+        absentFraction,
+        batchSize,
+        burstFactor,
+        burstSeconds,
+        rateIncrease,
+        Skew.NONE);
   }
 
   /** Returns an open loop of single-key Zipf lookups, 30% of them for absent keys. */

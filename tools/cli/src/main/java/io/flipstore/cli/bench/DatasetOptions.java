@@ -29,6 +29,12 @@ final class DatasetOptions {
   private long keyCount = 1_000_000;
 
   @Option(
+      names = "--small-table-keys",
+      paramLabel = "N",
+      description = "Records in a further table, NAME-small. Default: no such table.")
+  private long smallTableKeyCount;
+
+  @Option(
       names = "--shape",
       paramLabel = "SHAPE",
       description =
@@ -50,7 +56,8 @@ final class DatasetOptions {
 
   Dataset createDataset() {
     try {
-      Dataset dataset = new Dataset(name, seed, shape, keyCount, tableCount, changedPercent);
+      Dataset dataset =
+          new Dataset(name, seed, shape, keyCount, tableCount, changedPercent, smallTableKeyCount);
       var _ = dataset.getTables(); // Validates each table's name and size.
       return dataset;
     } catch (IllegalArgumentException e) {

@@ -111,7 +111,7 @@ final class GenerateCommand implements Callable<Integer> {
   }
 
   private void writeCsv(Dataset dataset, Path file) throws IOException {
-    if (!dataset.shape().isText() || dataset.tableCount() > 1 || generations.size() > 1) {
+    if (!dataset.shape().isText() || dataset.getTables().size() > 1 || generations.size() > 1) {
       throw new UsageException(
           "--csv needs one table, one generation, and --shape hex, uuid or base64");
     }

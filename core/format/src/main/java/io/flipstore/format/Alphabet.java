@@ -19,7 +19,7 @@ final class Alphabet {
   /** Longer fields are stored raw, which bounds the time that decoding occupies an event loop. */
   static final int MAX_FIELD_BYTES = 16 * 1024;
 
-  /** Packs nothing. */
+  /** Packs nothing. Its groups have 64 bits, so every stored length is the given length. */
   static final Alphabet EMPTY = new Alphabet(new BitSet());
 
   private static final int GROUP_SYMBOLS = 8;

@@ -32,7 +32,7 @@ final class AlphabetSelector {
         : best;
   }
 
-  private static long sumStoredBytes(List<byte[]> sample, Alphabet alphabet) {
+  static long sumStoredBytes(List<byte[]> sample, Alphabet alphabet) {
     byte[] packedField = new byte[Alphabet.MAX_FIELD_BYTES + Bytes.PADDING];
     long storedBytes = 0;
     for (byte[] field : sample) {

@@ -33,7 +33,10 @@ final class BlockLayout {
   static final int RESTART_BYTES = RESTART_RECORD_OFFSET + Short.BYTES;
 
   static final int FLAG_KEY_PACKED = 1;
+
+  /** By the alphabet, or by the dictionary. The value length is then that of the stored bytes. */
   static final int FLAG_VALUE_PACKED = 2;
+
   static final int FLAG_OUT_OF_LINE = 4;
 
   /** A longer key plus value is stored out of line, so a block is at least three quarters full. */

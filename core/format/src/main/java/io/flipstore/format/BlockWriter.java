@@ -44,12 +44,18 @@ final class BlockWriter {
   }
 
   /** Adds a record whose key and value are adjacent in {@code source}. */
-  void addRecord(long hash, byte[] source, int offset, int keyLength, int valueLength)
+  void addRecord(
+      long hash, byte[] source, int offset, int keyLength, int valueLength, boolean isCompressed)
       throws IOException {
     int end = recordOffsets[pendingCount];
     if (encoding.isRaw()) {
       System.arraycopy(source, offset, records, end, keyLength + valueLength);
-      commitRecord(hash, 0, keyLength, valueLength, end + keyLength + valueLength);
+      commitRecord(
+          hash,
+          isCompressed ? BlockLayout.FLAG_VALUE_PACKED : 0,
+          keyLength,
+          valueLength,
+          end + keyLength + valueLength);
       return;
     }
     boolean isKeyPacked =
@@ -60,7 +66,7 @@ final class BlockWriter {
     end += encoding.valueAlphabet().getStoredLength(valueLength, isValuePacked);
     int flags =
         (isKeyPacked ? BlockLayout.FLAG_KEY_PACKED : 0)
-            | (isValuePacked ? BlockLayout.FLAG_VALUE_PACKED : 0);
+            | (isValuePacked || isCompressed ? BlockLayout.FLAG_VALUE_PACKED : 0);
     commitRecord(hash, flags, keyLength, valueLength, end);
   }
 

@@ -27,14 +27,17 @@ final class ExtentWriter {
   }
 
   /** Adds a record, whose key and value are adjacent in {@code source}, to the open extent. */
-  void addRecord(long hash, byte[] source, int offset, int keyLength, int valueLength)
+  void addRecord(
+      long hash, byte[] source, int offset, int keyLength, int valueLength, boolean isCompressed)
       throws IOException {
     extentHash = hash;
     int valueOffset = offset + keyLength;
     boolean isPacked = valueAlphabet.tryPack(source, valueOffset, valueLength, packedValue, 0);
     ByteBuffer.wrap(header)
         .order(LITTLE_ENDIAN)
-        .putShort(Extent.FLAGS_OFFSET, (short) (isPacked ? BlockLayout.FLAG_VALUE_PACKED : 0))
+        .putShort(
+            Extent.FLAGS_OFFSET,
+            (short) (isPacked || isCompressed ? BlockLayout.FLAG_VALUE_PACKED : 0))
         .putShort(Extent.KEY_LENGTH_OFFSET, (short) keyLength)
         .putInt(Extent.VALUE_LENGTH_OFFSET, valueLength);
     writeBytes(header, 0, header.length);

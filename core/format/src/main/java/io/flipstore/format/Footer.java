@@ -17,7 +17,12 @@ import java.nio.ByteBuffer;
  * @param indexChecksum covers every byte from {@code indexOffset} to the footer
  */
 record Footer(
-    PartitionSpec spec, long recordCount, int blockCount, long indexOffset, int indexChecksum) {
+    int formatVersion,
+    PartitionSpec spec,
+    long recordCount,
+    int blockCount,
+    long indexOffset,
+    int indexChecksum) {
   static final int BYTES = 64;
   static final int CHECKSUM_OFFSET = 60;
   private static final long MAGIC = 0x5452_4150_5049_4C46L;
@@ -26,7 +31,7 @@ record Footer(
     ByteBuffer buffer =
         Bytes.allocateBuffer(BYTES)
             .putLong(MAGIC)
-            .putInt(Manifest.FORMAT_VERSION)
+            .putInt(formatVersion)
             .putLong(spec.buildId().value())
             .putLong(spec.hashSeed())
             .putInt(spec.partition())
@@ -50,11 +55,14 @@ record Footer(
     if (actual != expected) {
       throw CorruptFileException.forChecksum(fileName, "the footer", expected, actual);
     }
-    UnsupportedFormatException.checkVersion(fileName, Integer.toUnsignedLong(buffer.getInt()));
+    int formatVersion =
+        UnsupportedFormatException.checkVersion(
+            fileName, Integer.toUnsignedLong(buffer.getInt()), Manifest.DICTIONARY_FORMAT_VERSION);
     PartitionSpec spec =
         new PartitionSpec(
             new BuildId(buffer.getLong()), buffer.getLong(), buffer.getInt(), buffer.getInt());
-    return new Footer(spec, buffer.getLong(), buffer.getInt(), buffer.getLong(), buffer.getInt());
+    return new Footer(
+        formatVersion, spec, buffer.getLong(), buffer.getInt(), buffer.getLong(), buffer.getInt());
   }
 
   long getBlockBytes() {

@@ -25,8 +25,11 @@ public record Manifest(
     List<PartitionInfo> partitions,
     InputStatistics statistics,
     @Nullable BuildId baseBuildId) {
-  /** The format version that this release writes and reads. */
+  /** The format that every release reads. */
   public static final int FORMAT_VERSION = 1;
+
+  /** The highest format that this release reads. Its files have a {@link ValueDictionary}. */
+  public static final int DICTIONARY_FORMAT_VERSION = 2;
 
   public Manifest {
     Limits.checkTableName(table);

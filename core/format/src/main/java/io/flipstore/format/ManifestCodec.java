@@ -84,9 +84,9 @@ public final class ManifestCodec {
     verifyHeader(bytes, fileName);
     try {
       JsonNode root = MAPPER.readTree(bytes);
-      UnsupportedFormatException.checkVersion(fileName, getCount(root, "format_version"));
       return new Manifest(
-          Manifest.FORMAT_VERSION,
+          UnsupportedFormatException.checkVersion(
+              fileName, getCount(root, "format_version"), Manifest.DICTIONARY_FORMAT_VERSION),
           getText(root, "table"),
           BuildId.parse(getText(root, "build_id")),
           HexFormat.fromHexDigitsToLong(getText(root, "hash_seed")),

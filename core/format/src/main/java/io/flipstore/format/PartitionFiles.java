@@ -28,13 +28,15 @@ public final class PartitionFiles {
         selected.add(new HashedRecord(hash, record.getKey(), record.getValue()));
       }
     }
-    return writeHashedRecords(path, spec, selected);
+    return writeHashedRecords(path, spec, selected, ValueDictionary.NONE);
   }
 
-  static PartitionInfo writeHashedRecords(Path path, PartitionSpec spec, List<HashedRecord> records)
+  static PartitionInfo writeHashedRecords(
+      Path path, PartitionSpec spec, List<HashedRecord> records, ValueDictionary dictionary)
       throws IOException {
     DuplicateReport duplicates = new DuplicateReport();
     try (PartitionWriter writer = new PartitionWriter(path, spec, duplicates)) {
+      writer.setDictionary(dictionary);
       for (HashedRecord record : records.stream().sorted(HashedRecord.FILE_ORDER).toList()) {
         writer.add(record.getHash(), record.getKey(), record.getValue());
       }

@@ -33,7 +33,7 @@ public final class PartitionIndex {
     this.fileBytes = fileBytes;
     this.footer = footer;
     positions = new PositionMapper(footer.spec());
-    encoding = Encoding.readFrom(section);
+    encoding = Encoding.readFrom(section, footer.formatVersion());
     firstBuckets = EliasFanoSequence.readFrom(section, footer.blockCount());
   }
 
@@ -78,7 +78,8 @@ public final class PartitionIndex {
   /** Returns the index section to store at {@code indexOffset}, padded to align the file's end. */
   static ByteBuffer encodeSection(
       Encoding encoding, EliasFanoSequence firstBuckets, long indexOffset) {
-    long endOffset = indexOffset + Encoding.SERIALIZED_BYTES + firstBuckets.getSerializedBytes();
+    long endOffset =
+        indexOffset + encoding.getSerializedBytes() + firstBuckets.getSerializedBytes();
     long footerOffset = BlockLayout.alignUp(endOffset + Footer.BYTES) - Footer.BYTES;
     ByteBuffer section = Bytes.allocateBuffer((int) (footerOffset - indexOffset));
     encoding.writeTo(section);
@@ -144,12 +145,18 @@ public final class PartitionIndex {
     return encoding.valueAlphabet().getSize();
   }
 
-  /** Returns the heap memory that this index retains. */
+  /** Returns {@link ValueDictionary#NONE} for a file of format 1. */
+  public ValueDictionary getDictionary() {
+    return encoding.dictionary();
+  }
+
+  /** Returns the heap memory that this index retains, with its share of the build's dictionary. */
   public long getMemoryBytes() {
     return (long) FIXED_MEMORY_BYTES
         + firstBuckets.getMemoryBytes()
         + encoding.keyAlphabet().getMemoryBytes()
-        + encoding.valueAlphabet().getMemoryBytes();
+        + encoding.valueAlphabet().getMemoryBytes()
+        + getDictionary().getMemoryBytes() / getSpec().partitionCount();
   }
 
   static int getFirstBlock(long range) {
@@ -162,6 +169,30 @@ public final class PartitionIndex {
 
   Encoding getEncoding() {
     return encoding;
+  }
+
+  /**
+   * Decodes a packed value to the start of the little-endian {@code destination}, which holds
+   * {@link Alphabet#MAX_FIELD_BYTES}, and returns its length. Both buffers need {@link
+   * Bytes#PADDING}.
+   *
+   * @param length the value length in the record's descriptor
+   */
+  int unpackValue(ByteBuffer source, int offset, int length, ByteBuffer destination)
+      throws CorruptFileException {
+    if (getDictionary().isEmpty()) {
+      checkBound(
+          "packed value length",
+          length,
+          getValueAlphabetSize() == 0 ? 0 : Alphabet.MAX_FIELD_BYTES);
+      encoding.valueAlphabet().unpackField(source, offset, length, destination);
+      return length;
+    }
+    int valueLength = getDictionary().getDecoder().decodeValue(source, offset, length, destination);
+    if (valueLength == ValueDecoder.MALFORMED) {
+      throw new CorruptFileException(fileName, "a value does not match the dictionary");
+    }
+    return valueLength;
   }
 
   /** Throws unless a number that was read from the file is between 0 and {@code maximum}. */

@@ -88,6 +88,8 @@ public final class PartitionReader implements Closeable {
    */
   public void verifyFile(Manifest manifest) throws IOException {
     PartitionSpec spec = index.getSpec();
+    checkField(
+        "format version", manifest.formatVersion(), index.getDictionary().getFormatVersion());
     checkField("hash seed", manifest.hashSeed(), spec.hashSeed());
     checkField("partition count", manifest.getPartitionCount(), spec.partitionCount());
     PartitionInfo expected = manifest.partitions().get(spec.partition());

@@ -125,7 +125,7 @@ public final class PartitionScanner implements Closeable {
           new HashedRecord(
               hash,
               Arrays.copyOfRange(data, keyStart, keyEnd),
-              cursor.decodeField(alphabet, isPacked, view, keyEnd, valueLength)));
+              cursor.decodeValue(isPacked, view, keyEnd, valueLength)));
     }
   }
 

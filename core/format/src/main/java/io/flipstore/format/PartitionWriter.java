@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one partition file in a single pass and in bounded memory. Records must arrive ordered by
  * unsigned hash, then by unsigned key bytes. The file depends only on the {@link PartitionSpec},
- * the set of records and the inherited alphabets.
+ * the set of records, the dictionary and the inherited alphabets.
  *
  * <p>Identical duplicates collapse. A key with different values is added to the {@link
  * DuplicateReport}, and the caller must then discard the file. Not thread-safe.
@@ -32,6 +32,7 @@ public final class PartitionWriter implements Closeable {
   private final List<HashedRecord> sample = new ArrayList<>();
   private @Nullable SectionWriter sections;
   private @Nullable Encoding baseEncoding;
+  private ValueDictionary dictionary = ValueDictionary.NONE;
 
   private byte[] previousRecord = new byte[INITIAL_RECORD_BYTES];
   private long previousHash;
@@ -69,6 +70,11 @@ public final class PartitionWriter implements Closeable {
    */
   public void inheritAlphabets(PartitionIndex base) {
     baseEncoding = base.getEncoding();
+  }
+
+  /** Compresses the values with the build's {@code dictionary}. Call it first. */
+  public void setDictionary(ValueDictionary dictionary) {
+    this.dictionary = dictionary;
   }
 
   /** Adds a record; {@code hash} is the {@link KeyHasher} hash of {@code key}. */
@@ -158,7 +164,8 @@ public final class PartitionWriter implements Closeable {
 
   private SectionWriter openSections() throws IOException {
     if (sections == null) {
-      Encoding encoding = Encoding.chooseEncoding(sample, new PositionMapper(spec), baseEncoding);
+      Encoding encoding =
+          Encoding.chooseEncoding(sample, new PositionMapper(spec), baseEncoding, dictionary);
       sections = new SectionWriter(path, opener, spec, encoding);
       for (HashedRecord record : sample) {
         byte[] key = record.getKey();

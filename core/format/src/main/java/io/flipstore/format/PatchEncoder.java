@@ -26,6 +26,7 @@ public final class PatchEncoder {
   }
 
   private final PatchWriter writer;
+  private final PartitionIndex baseIndex;
   private final PartitionIndex targetIndex;
   private final RecordCursor base;
   private final RecordCursor target;
@@ -43,6 +44,7 @@ public final class PatchEncoder {
       PartitionIndex targetIndex,
       InputStream targetFile,
       OutputStream patch) {
+    this.baseIndex = baseIndex;
     this.targetIndex = targetIndex;
     writer = new PatchWriter(patch, PatchSpec.between(baseIndex, targetIndex));
     base = new RecordCursor(baseFile, baseIndex, (data, offset, length) -> {});
@@ -61,9 +63,22 @@ public final class PatchEncoder {
         || !mergeSection(RecordCursor::nextExtentRecord)) {
       return false;
     }
+    copyDictionary();
     target.finishFile();
     writer.finishPatch();
     return writer.getSizeBytes() <= maxPatchBytes;
+  }
+
+  private void copyDictionary() throws IOException {
+    int length = targetIndex.getDictionary().getSerializedBytes();
+    if (length > 0 && targetIndex.getDictionary().equals(baseIndex.getDictionary())) {
+      target.passMetadata(Encoding.DICTIONARY_OFFSET);
+      target.skipBytes(length);
+      base.skipBytes(Encoding.DICTIONARY_OFFSET + length);
+      writer.skipBaseTo(
+          baseIndex.getBlockBytes() + baseIndex.getOutOfLineBytes() + Encoding.DICTIONARY_OFFSET);
+      writer.copyBytes(length);
+    }
   }
 
   private boolean mergeSection(Section section) throws IOException {

@@ -121,7 +121,8 @@ public final class PatchReader {
       throw new CorruptFileException(fileName, "the patch header is missing");
     }
     int version = Bytes.getInt(ByteBuffer.wrap(header), PatchLayout.VERSION_OFFSET);
-    UnsupportedFormatException.checkVersion(fileName, Integer.toUnsignedLong(version));
+    UnsupportedFormatException.checkVersion(
+        fileName, Integer.toUnsignedLong(version), Manifest.FORMAT_VERSION);
     byte[] expectedHeader = PatchLayout.encodeHeader(expected);
     if (!Arrays.equals(header, expectedHeader)) {
       throw new CorruptFileException(

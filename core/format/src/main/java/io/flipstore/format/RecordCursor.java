@@ -5,6 +5,7 @@ import static io.flipstore.format.BlockLayout.FLAG_KEY_PACKED;
 import static io.flipstore.format.BlockLayout.FLAG_VALUE_PACKED;
 import static io.flipstore.format.BlockLayout.getColumnValue;
 import static io.flipstore.format.BlockLayout.getColumnWidth;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.Limits;
@@ -33,8 +34,8 @@ final class RecordCursor {
   private final Alphabet valueAlphabet;
   private final KeyHasher hasher;
   private final Checksummer checksummer = new Checksummer();
-  private final ByteBuffer unpackedField =
-      Bytes.allocateBuffer(Alphabet.MAX_FIELD_BYTES + Bytes.PADDING);
+  private final byte[] unpackedBytes = new byte[Alphabet.MAX_FIELD_BYTES + Bytes.PADDING];
+  private final ByteBuffer unpackedField = ByteBuffer.wrap(unpackedBytes).order(LITTLE_ENDIAN);
 
   // A window of the file. Every int offset below is relative to it.
   private byte[] data = new byte[READ_BYTES + Bytes.PADDING];
@@ -145,6 +146,18 @@ final class RecordCursor {
     return true;
   }
 
+  /** After the last extent, passes the next {@code length} bytes to the metadata sink. */
+  void passMetadata(int length) throws IOException {
+    skipBytes(length);
+    metadata.acceptMetadata(data, recordEnd - length, length);
+  }
+
+  /** After the last extent, reads and discards the next {@code length} bytes. */
+  void skipBytes(int length) throws IOException {
+    loadBytes(length);
+    recordEnd += length;
+  }
+
   /** Passes everything after the last extent to the metadata sink. */
   void finishFile() throws IOException {
     while (windowOffset + recordEnd < index.getFileBytes()) {
@@ -201,33 +214,35 @@ final class RecordCursor {
     if ((flags & FLAG_KEY_PACKED) == 0) {
       return hasher.hashKey(data, keyStart, keyLength);
     }
-    index.checkBound(
-        "packed key length", keyLength, keyAlphabet.getSize() == 0 ? 0 : Limits.MAX_KEY_BYTES);
-    keyAlphabet.unpackField(view, keyStart, keyLength, unpackedField);
-    return hasher.hashKey(unpackedField.array(), unpackedField.arrayOffset(), keyLength);
+    return hasher.hashKey(unpackKey(), 0, keyLength);
   }
 
   /** Copies the current record, which must not be a reference. */
   HashedRecord decodeRecord(long hash) throws CorruptFileException {
+    byte[] key =
+        (flags & FLAG_KEY_PACKED) == 0
+            ? Arrays.copyOfRange(data, keyStart, keyEnd)
+            : Arrays.copyOf(unpackKey(), keyLength);
     return new HashedRecord(
-        hash,
-        decodeField(keyAlphabet, (flags & FLAG_KEY_PACKED) != 0, view, keyStart, keyLength),
-        decodeField(valueAlphabet, (flags & FLAG_VALUE_PACKED) != 0, view, keyEnd, valueLength));
+        hash, key, decodeValue((flags & FLAG_VALUE_PACKED) != 0, view, keyEnd, valueLength));
   }
 
-  /** Copies a field from the heap buffer {@code source}; {@code length} is that before packing. */
-  byte[] decodeField(Alphabet alphabet, boolean isPacked, ByteBuffer source, int offset, int length)
+  /** Copies a value from the heap buffer {@code source}; {@code length} is its descriptor's. */
+  byte[] decodeValue(boolean isPacked, ByteBuffer source, int offset, int length)
       throws CorruptFileException {
     if (!isPacked) {
       int start = source.arrayOffset() + offset;
       return Arrays.copyOfRange(source.array(), start, start + length);
     }
+    return Arrays.copyOf(unpackedBytes, index.unpackValue(source, offset, length, unpackedField));
+  }
+
+  /** Returns an array that starts with the current record's key, which must be packed. */
+  private byte[] unpackKey() throws CorruptFileException {
     index.checkBound(
-        "packed field length", length, alphabet.getSize() == 0 ? 0 : Alphabet.MAX_FIELD_BYTES);
-    alphabet.unpackField(source, offset, length, unpackedField);
-    byte[] field = new byte[length];
-    unpackedField.get(0, field);
-    return field;
+        "packed key length", keyLength, keyAlphabet.getSize() == 0 ? 0 : Limits.MAX_KEY_BYTES);
+    keyAlphabet.unpackField(view, keyStart, keyLength, unpackedField);
+    return unpackedBytes;
   }
 
   private void setFieldEnds(int valueLength) {

@@ -95,7 +95,7 @@ public final class RecordSearcher {
       offset = keyOffset + recordKeyLength + alphabet.getStoredLength(recordValueLength, isPacked);
       index.checkBound("record end", offset, endOffset);
       if (recordKeyLength == keyLength && Bytes.isEqual(data, keyOffset, rawKey, keyLength)) {
-        setValue(alphabet, isPacked, data, keyOffset + keyLength, recordValueLength);
+        setValue(index, isPacked, data, keyOffset + keyLength, recordValueLength);
         return SearchResult.FOUND;
       }
     }
@@ -172,7 +172,7 @@ public final class RecordSearcher {
           && recordKeyLength == keyLength
           && (flags & ~FLAG_VALUE_PACKED) == keyFlags
           && Bytes.isEqual(data, keyOffset, storedKey, storedKeyLength)) {
-        setValue(valueAlphabet, isValuePacked, data, keyEnd, recordValueLength);
+        setValue(index, isValuePacked, data, keyEnd, recordValueLength);
         return true;
       }
       if (firstWord == hash && flags == FLAG_OUT_OF_LINE) {
@@ -200,12 +200,11 @@ public final class RecordSearcher {
   }
 
   private void setValue(
-      Alphabet alphabet, boolean isPacked, ByteBuffer data, int offset, int length) {
-    if (isPacked) {
-      alphabet.unpackField(data, offset, length, unpackedValue.clear());
-    }
+      PartitionIndex index, boolean isPacked, ByteBuffer data, int offset, int length)
+      throws CorruptFileException {
     valueBuffer = isPacked ? unpackedValue : data;
     valueOffset = isPacked ? 0 : offset;
-    valueLength = length;
+    valueLength =
+        isPacked ? index.unpackValue(data, offset, length, unpackedValue.clear()) : length;
   }
 }

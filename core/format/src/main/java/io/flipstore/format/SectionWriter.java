@@ -32,6 +32,7 @@ final class SectionWriter implements Closeable {
   private final Encoding encoding;
   private final FileOutput output;
   private final BlockWriter blocks;
+  private final ValueCompressor compressor;
   private final CRC32C crc32c = new CRC32C();
   private final MessageDigest sha256 = Digests.createSha256();
   private @Nullable ExtentWriter extents;
@@ -46,6 +47,7 @@ final class SectionWriter implements Closeable {
         new FileOutput(
             opener.openChannel(path, CREATE, TRUNCATE_EXISTING, WRITE), this::updateChecksums);
     blocks = new BlockWriter(output, spec, encoding);
+    compressor = new ValueCompressor(encoding.dictionary());
   }
 
   /** Adds a record whose key and value are adjacent in {@code source}. */
@@ -54,10 +56,22 @@ final class SectionWriter implements Closeable {
     if (extents != null) {
       extents.advanceToHash(hash);
     }
-    if (keyLength + valueLength <= BlockLayout.MAX_INLINE_BYTES) {
-      blocks.addRecord(hash, source, offset, keyLength, valueLength);
+    int compressedLength = compressor.tryCompress(source, offset, keyLength, valueLength);
+    if (compressedLength == ValueEncoder.NOT_ENCODED) {
+      storeRecord(hash, source, offset, keyLength, valueLength, /* isCompressed= */ false);
     } else {
-      openExtents().addRecord(hash, source, offset, keyLength, valueLength);
+      storeRecord(
+          hash, compressor.getRecord(), 0, keyLength, compressedLength, /* isCompressed= */ true);
+    }
+  }
+
+  private void storeRecord(
+      long hash, byte[] source, int offset, int keyLength, int valueLength, boolean isCompressed)
+      throws IOException {
+    if (keyLength + valueLength <= BlockLayout.MAX_INLINE_BYTES) {
+      blocks.addRecord(hash, source, offset, keyLength, valueLength, isCompressed);
+    } else {
+      openExtents().addRecord(hash, source, offset, keyLength, valueLength, isCompressed);
     }
   }
 
@@ -74,7 +88,13 @@ final class SectionWriter implements Closeable {
     int indexChecksum = new Checksummer().checksumRange(index, 0, index.limit());
     output.writeBuffer(index);
     output.writeBuffer(
-        new Footer(spec, recordCount, blocks.getBlockCount(), indexOffset, indexChecksum)
+        new Footer(
+                encoding.dictionary().getFormatVersion(),
+                spec,
+                recordCount,
+                blocks.getBlockCount(),
+                indexOffset,
+                indexChecksum)
             .toBuffer());
     output.flush();
     return new PartitionInfo(

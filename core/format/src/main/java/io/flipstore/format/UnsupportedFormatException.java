@@ -10,17 +10,22 @@ public final class UnsupportedFormatException extends IOException {
     super(message);
   }
 
-  static void checkVersion(String fileName, long version) throws UnsupportedFormatException {
-    if (version != Manifest.FORMAT_VERSION) {
-      boolean isTooNew = version > Manifest.FORMAT_VERSION;
+  /** Returns {@code version} if it is from 1 to {@code maxVersion}. */
+  static int checkVersion(String fileName, long version, int maxVersion)
+      throws UnsupportedFormatException {
+    boolean isTooNew = version > maxVersion;
+    if (isTooNew || version < Manifest.FORMAT_VERSION) {
       throw new UnsupportedFormatException(
-          "Format of %s is too %s: version is %d, expected %d; %s"
+          "Format of %s is too %s: version is %d, expected %s; %s"
               .formatted(
                   fileName,
                   isTooNew ? "new" : "old",
                   version,
-                  Manifest.FORMAT_VERSION,
+                  maxVersion == Manifest.FORMAT_VERSION
+                      ? maxVersion
+                      : Manifest.FORMAT_VERSION + " to " + maxVersion,
                   isTooNew ? "upgrade Flipstore" : "rebuild the table"));
     }
+    return (int) version;
   }
 }

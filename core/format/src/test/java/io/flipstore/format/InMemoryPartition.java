@@ -31,9 +31,15 @@ final class InMemoryPartition implements PositionalReader {
   }
 
   static InMemoryPartition of(PartitionSpec spec, List<HashedRecord> records) throws IOException {
+    return of(spec, records, ValueDictionary.NONE);
+  }
+
+  static InMemoryPartition of(
+      PartitionSpec spec, List<HashedRecord> records, ValueDictionary dictionary)
+      throws IOException {
     Path path = Files.createTempFile("partition", ".test");
     try {
-      PartitionInfo info = PartitionFiles.writeHashedRecords(path, spec, records);
+      PartitionInfo info = PartitionFiles.writeHashedRecords(path, spec, records, dictionary);
       return new InMemoryPartition(spec, info, Files.readAllBytes(path));
     } finally {
       Files.delete(path);
@@ -56,9 +62,9 @@ final class InMemoryPartition implements PositionalReader {
     return new PartitionReader(this, loadIndex());
   }
 
-  Manifest createManifest() {
+  Manifest createManifest() throws IOException {
     return new Manifest(
-        Manifest.FORMAT_VERSION,
+        loadIndex().getDictionary().getFormatVersion(),
         "table",
         spec.buildId(),
         spec.hashSeed(),

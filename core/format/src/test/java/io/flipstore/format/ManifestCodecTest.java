@@ -32,7 +32,7 @@ class ManifestCodecTest {
 
   @ParameterizedTest
   @CsvSource({
-    "_version\":1, _version\":2, 'too new: version is 2, expected 1'",
+    "_version\":1, _version\":3, 'too new: version is 3, expected 1 to 2'",
     "_version\":1, _version\":0, 'too old: version is 0, expected 1'",
     "key_column, other_field, key_column must be a string",
     "8192, -1, size_bytes must be an integer",

@@ -12,12 +12,26 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class PartitionDamageTest {
-  private final List<HashedRecord> records = TestRecords.generateRecordsOfEveryKind();
-  private final InMemoryPartition intact = InMemoryPartition.of(records);
+  private final List<HashedRecord> records;
+  private final InMemoryPartition intact;
 
-  PartitionDamageTest() throws IOException {}
+  PartitionDamageTest(int formatVersion) throws IOException {
+    records =
+        formatVersion == 1
+            ? TestRecords.generateRecordsOfEveryKind()
+            : TestRecords.generateCompressibleRecordsOfEveryKind();
+    intact =
+        InMemoryPartition.of(
+            SPEC,
+            records,
+            formatVersion == 1 ? ValueDictionary.NONE : TestRecords.trainDictionary());
+  }
 
   @Test
   void damageToAnyByteFailsSomeLookupAndChangesNoAnswer() throws IOException {
@@ -82,8 +96,8 @@ class PartitionDamageTest {
 
   @Test
   void otherFormatVersionsAreNotReportedAsDamage() {
-    assertVersionIsRejected(0, "too old: version is 0, expected 1");
-    assertVersionIsRejected(2, "too new: version is 2, expected 1");
+    assertVersionIsRejected(0, "too old: version is 0, expected 1 to 2");
+    assertVersionIsRejected(3, "too new: version is 3, expected 1 to 2");
   }
 
   private void assertVersionIsRejected(int version, String message) {

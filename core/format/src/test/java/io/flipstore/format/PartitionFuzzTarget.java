@@ -15,24 +15,38 @@ import java.util.Objects;
  */
 public final class PartitionFuzzTarget {
   static final int PATCH_BYTES = 3;
-  private static final List<HashedRecord> RECORDS = TestRecords.generateRecordsOfEveryKind();
-  static final InMemoryPartition INTACT = createPartition();
+  static final PartitionFuzzTarget FORMAT_1 =
+      new PartitionFuzzTarget(TestRecords.generateRecordsOfEveryKind(), ValueDictionary.NONE);
+  static final PartitionFuzzTarget FORMAT_2 =
+      new PartitionFuzzTarget(
+          TestRecords.generateCompressibleRecordsOfEveryKind(), TestRecords.trainDictionary());
   private static final RecordSearcher SEARCHER = new RecordSearcher();
 
-  private PartitionFuzzTarget() {}
+  final InMemoryPartition intact;
+  private final List<HashedRecord> records;
+
+  private PartitionFuzzTarget(List<HashedRecord> records, ValueDictionary dictionary) {
+    this.records = records;
+    try {
+      intact = InMemoryPartition.of(InMemoryPartition.SPEC, records, dictionary);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** The entry point for Jazzer. */
   public static void fuzzerTestOneInput(byte[] patches) throws IOException {
-    tryReadPatchedFile(patches);
+    FORMAT_1.tryReadPatchedFile(patches);
+    FORMAT_2.tryReadPatchedFile(patches);
   }
 
   /** Returns false if the file is rejected. A patch is a big-endian u16 offset and a byte. */
-  static boolean tryReadPatchedFile(byte[] patches) throws IOException {
-    InMemoryPartition partition = INTACT.withBytes(applyPatches(INTACT.bytes, patches));
-    repairChecksums(partition.bytes, INTACT.loadIndex());
+  boolean tryReadPatchedFile(byte[] patches) throws IOException {
+    InMemoryPartition partition = intact.withBytes(applyPatches(intact.bytes, patches));
+    repairChecksums(partition.bytes, intact.loadIndex());
     try {
       PartitionIndex index = partition.loadIndex();
-      for (HashedRecord record : RECORDS) {
+      for (HashedRecord record : records) {
         searchRecord(index, ByteBuffer.wrap(partition.bytes), record);
       }
       return true;
@@ -102,13 +116,5 @@ public final class PartitionFuzzTarget {
     Extent.writeReference(
         extent.getFileOffset() - index.getBlockBytes(), extent.getLength(), checksum, reference, 0);
     return Extent.readReference(index, ByteBuffer.wrap(reference), 0);
-  }
-
-  private static InMemoryPartition createPartition() {
-    try {
-      return InMemoryPartition.of(RECORDS);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

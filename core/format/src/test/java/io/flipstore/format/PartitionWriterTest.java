@@ -38,7 +38,7 @@ class PartitionWriterTest {
                 random -> generateBytes(random, Limits.MAX_VALUE_BYTES))
             .get(0);
     Path path = directory.resolve("partition");
-    PartitionFiles.writeHashedRecords(path, SPEC, List.of(record));
+    PartitionFiles.writeHashedRecords(path, SPEC, List.of(record), ValueDictionary.NONE);
 
     try (PartitionReader reader = PartitionReader.open(path, SPEC.buildId(), 0)) {
       assertThat(reader.get(record.getKey())).isEqualTo(record.getValue());

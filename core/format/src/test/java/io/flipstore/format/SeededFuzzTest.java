@@ -19,7 +19,29 @@ class SeededFuzzTest {
 
   @Test
   void malformedPartitionIsReadOrRejectedWithTypedError() throws IOException {
-    PartitionIndex index = PartitionFuzzTarget.INTACT.loadIndex();
+    fuzzMetadata(PartitionFuzzTarget.FORMAT_1);
+  }
+
+  @Test
+  void malformedPartitionOfFormatTwoIsReadOrRejectedWithTypedError() throws IOException {
+    fuzzMetadata(PartitionFuzzTarget.FORMAT_2);
+  }
+
+  @Test
+  void malformedDictionaryOrValueIsReadOrRejectedWithTypedError() throws IOException {
+    PartitionIndex index = PartitionFuzzTarget.FORMAT_2.intact.loadIndex();
+    int indexOffset = (int) (index.getBlockBytes() + index.getOutOfLineBytes());
+    int dictionaryEnd = indexOffset + index.getEncoding().getSerializedBytes();
+    IntSupplier offsets =
+        () -> random.nextInt(random.nextBoolean() ? 0 : indexOffset, dictionaryEnd);
+    for (int count = 0; count < CASE_COUNT / 2; count++) {
+      outcomes.add(PartitionFuzzTarget.FORMAT_2.tryReadPatchedFile(generatePatches(offsets)));
+    }
+    assertThat(outcomes).containsOnly(true, false);
+  }
+
+  private void fuzzMetadata(PartitionFuzzTarget target) throws IOException {
+    PartitionIndex index = target.intact.loadIndex();
     long[] metadataOffsets = {
       0,
       BlockLayout.BLOCK_BYTES - METADATA_BYTES / 4,
@@ -32,7 +54,7 @@ class SeededFuzzTest {
             (int) metadataOffsets[random.nextInt(metadataOffsets.length)]
                 + random.nextInt(METADATA_BYTES);
     for (int count = 0; count < CASE_COUNT; count++) {
-      outcomes.add(PartitionFuzzTarget.tryReadPatchedFile(generatePatches(offsets)));
+      outcomes.add(target.tryReadPatchedFile(generatePatches(offsets)));
     }
     assertThat(outcomes).containsOnly(true, false);
   }

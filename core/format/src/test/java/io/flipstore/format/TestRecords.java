@@ -43,6 +43,35 @@ final class TestRecords {
     return records;
   }
 
+  /** Returns two blocks of compressed, raw, empty and out-of-line records. */
+  static List<HashedRecord> generateCompressibleRecordsOfEveryKind() {
+    List<HashedRecord> records =
+        generateRecords(150, random -> generateHex(random, 8), TestRows::generateProfile);
+    records.addAll(
+        generateRecords(
+            1, random -> generateBytes(random, 9), random -> generateBytes(random, 1100)));
+    records.addAll(
+        generateRecords(2, random -> generateHex(random, 510), TestRows::generateProfile));
+    records.addAll(
+        generateRecords(
+            3, random -> generateBytes(random, 20), random -> generateBytes(random, 30)));
+    records.add(
+        InMemoryPartition.createRecord(
+            "escapes".getBytes(UTF_8),
+            "{\"person_id\":\"?\",\"consent_gdpr\":true}".getBytes(UTF_8)));
+    records.add(InMemoryPartition.createRecord(new byte[0], new byte[0]));
+    return records;
+  }
+
+  /** Returns a dictionary for {@link TestRows#generateProfile}. */
+  static ValueDictionary trainDictionary() {
+    return DictionaryTrainer.trainDictionary(
+        generateRecords(500, TestRows::generateId, TestRows::generateProfile).stream()
+            .map(HashedRecord::getValue)
+            .toList(),
+        500);
+  }
+
   static byte[] generateBytes(SplittableRandom random, int length) {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);

@@ -29,7 +29,7 @@ public final class SparsePartitionGenerator {
     long indexOffset = (long) BLOCK_COUNT * BlockLayout.BLOCK_BYTES;
     ByteBuffer index =
         PartitionIndex.encodeSection(
-            new Encoding(Alphabet.EMPTY, Alphabet.EMPTY, 1),
+            new Encoding(Alphabet.EMPTY, Alphabet.EMPTY, 1, ValueDictionary.NONE),
             EliasFanoSequence.of(
                 IntStream.range(0, BLOCK_COUNT).map(block -> block * 257).toArray()),
             indexOffset);
@@ -37,6 +37,7 @@ public final class SparsePartitionGenerator {
     for (int partition = 0; partition < partitionCount; partition++) {
       Footer footer =
           new Footer(
+              Manifest.FORMAT_VERSION,
               new PartitionSpec(buildId, 0, partition, partitionCount),
               0,
               BLOCK_COUNT,

@@ -23,6 +23,7 @@
     <module>client</module>
     <module>core/admin-api</module>
     <module>ingest/input</module>
+    <module>ingest/partitioner</module>
     <module>ingest/builder</module>
     <module>ingest/spark</module>
     <module>services/server</module>

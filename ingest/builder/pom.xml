@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-partitioner</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.flipstore</groupId>
       <artifactId>flipstore-object-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

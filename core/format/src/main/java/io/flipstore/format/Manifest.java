@@ -24,7 +24,8 @@ public record Manifest(
     List<String> valueColumns,
     List<PartitionInfo> partitions,
     InputStatistics statistics,
-    @Nullable BuildId baseBuildId) {
+    @Nullable BuildId baseBuildId,
+    ContentSummary content) {
   /** The format that every release reads. */
   public static final int FORMAT_VERSION = 1;
 
@@ -36,6 +37,32 @@ public record Manifest(
     PartitionCounts.checkCount(partitions.size());
     valueColumns = List.copyOf(valueColumns);
     partitions = List.copyOf(partitions);
+  }
+
+  /** A manifest without a summary of its content. */
+  public Manifest(
+      int formatVersion,
+      String table,
+      BuildId buildId,
+      long hashSeed,
+      Instant createdAt,
+      String keyColumn,
+      List<String> valueColumns,
+      List<PartitionInfo> partitions,
+      InputStatistics statistics,
+      @Nullable BuildId baseBuildId) {
+    this(
+        formatVersion,
+        table,
+        buildId,
+        hashSeed,
+        createdAt,
+        keyColumn,
+        valueColumns,
+        partitions,
+        statistics,
+        baseBuildId,
+        ContentSummary.NONE);
   }
 
   /** A manifest with neither statistics nor patches. */
@@ -72,7 +99,8 @@ public record Manifest(
         valueColumns,
         partitions,
         statistics,
-        baseBuildId);
+        baseBuildId,
+        content);
   }
 
   public Manifest withBaseBuildId(@Nullable BuildId id) {
@@ -86,7 +114,23 @@ public record Manifest(
         valueColumns,
         partitions,
         statistics,
-        id);
+        id,
+        content);
+  }
+
+  public Manifest withContent(ContentSummary summary) {
+    return new Manifest(
+        formatVersion,
+        table,
+        buildId,
+        hashSeed,
+        createdAt,
+        keyColumn,
+        valueColumns,
+        partitions,
+        statistics,
+        baseBuildId,
+        summary);
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a {@link Manifest} to and from JSON. The document starts with a fixed-length header that
@@ -66,6 +67,7 @@ public final class ManifestCodec {
     if (manifest.baseBuildId() != null) {
       root.put("base_build_id", manifest.baseBuildId().toString());
     }
+    encodeContent(manifest.content(), root);
     ArrayNode partitions = root.putArray("partitions");
     manifest.partitions().forEach(partition -> encodePartition(partition, partitions.addObject()));
     byte[] bytes = (formatHeader(0) + root.toString().substring(1) + "\n").getBytes(UTF_8);
@@ -100,7 +102,8 @@ public final class ManifestCodec {
                   ? getList(root, "value_statistics", ManifestCodec::decodeStatistics)
                   : List.of(),
               root.has("input_snapshot") ? decodeSnapshot(root.get("input_snapshot")) : null),
-          root.has("base_build_id") ? BuildId.parse(getText(root, "base_build_id")) : null);
+          root.has("base_build_id") ? BuildId.parse(getText(root, "base_build_id")) : null,
+          decodeContent(root));
     } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
       throw new CorruptFileException(fileName, String.valueOf(e.getMessage()));
     }
@@ -149,6 +152,52 @@ public final class ManifestCodec {
     if (partition.patchBytes() > 0) {
       node.put("patch_bytes", partition.patchBytes());
     }
+  }
+
+  private static void encodeContent(ContentSummary content, ObjectNode root) {
+    encodeRatio(content.topValueRatio(), root, "top_value_ratio");
+    RowChanges changes = content.changes();
+    if (changes != null) {
+      ObjectNode node =
+          root.putObject("changes")
+              .put("against_build_id", changes.againstBuildId().toString())
+              .put("added_count", changes.addedCount())
+              .put("removed_count", changes.removedCount())
+              .put("changed_count", changes.changedCount());
+      encodeRatio(changes.baseTopValueRatio(), node, "base_top_value_ratio");
+    }
+  }
+
+  private static ContentSummary decodeContent(JsonNode root) {
+    JsonNode node = root.path("changes");
+    return new ContentSummary(
+        getRatio(root, "top_value_ratio"),
+        node.isMissingNode()
+            ? null
+            : new RowChanges(
+                BuildId.parse(getText(node, "against_build_id")),
+                getCount(node, "added_count"),
+                getCount(node, "removed_count"),
+                getCount(node, "changed_count"),
+                getRatio(node, "base_top_value_ratio")));
+  }
+
+  private static void encodeRatio(@Nullable Double ratio, ObjectNode parent, String field) {
+    if (ratio != null) {
+      parent.put(field, ratio);
+    }
+  }
+
+  /** Returns null if {@code field} is absent. */
+  private static @Nullable Double getRatio(JsonNode parent, String field) {
+    JsonNode node = parent.path(field);
+    if (node.isMissingNode()) {
+      return null;
+    }
+    if (!node.isNumber() || node.doubleValue() < 0 || node.doubleValue() > 1) {
+      throw new IllegalArgumentException(field + " must be a number from 0 to 1");
+    }
+    return node.doubleValue();
   }
 
   private static void encodeStatistics(ColumnStatistics column, ObjectNode node) {

@@ -25,7 +25,7 @@ public final class PartitionScanner implements Closeable {
 
   private final RangeOpener file;
   private final PartitionIndex index;
-  private final PartitionInfo expected;
+  private final @Nullable PartitionInfo expected;
   private final InputStream blocks;
   private final RecordCursor cursor;
   private final ContentDigest digest = new ContentDigest();
@@ -40,11 +40,29 @@ public final class PartitionScanner implements Closeable {
 
   public PartitionScanner(RangeOpener file, PartitionIndex index, PartitionInfo expected)
       throws IOException {
+    this(file, index, expected, /* firstBlock= */ 0);
+  }
+
+  private PartitionScanner(
+      RangeOpener file, PartitionIndex index, @Nullable PartitionInfo expected, int firstBlock)
+      throws IOException {
     this.file = file;
     this.index = index;
     this.expected = expected;
-    blocks = file.openRange(0, index.getBlockBytes());
+    long startOffset = (long) firstBlock * BlockLayout.BLOCK_BYTES;
+    blocks = file.openRange(startOffset, index.getBlockBytes() - startOffset);
     cursor = new RecordCursor(blocks, index, (data, offset, length) -> {});
+    cursor.setFirstBlock(firstBlock);
+  }
+
+  /**
+   * Starts at the block that holds {@code minHash}, a hash of the partition, so the first records
+   * can have lower hashes. The totals are not verified.
+   */
+  public static PartitionScanner openAtHash(RangeOpener file, PartitionIndex index, long minHash)
+      throws IOException {
+    return new PartitionScanner(
+        file, index, /* expected= */ null, PartitionIndex.getFirstBlock(index.findRange(minHash)));
   }
 
   /** Returns null after the last record. */
@@ -57,7 +75,9 @@ public final class PartitionScanner implements Closeable {
       return null;
     }
     HashedRecord record = pendingRecords.remove(pendingRecords.size() - 1);
-    digest.addRecord(record);
+    if (expected != null) {
+      digest.addRecord(record);
+    }
     return record;
   }
 
@@ -99,8 +119,10 @@ public final class PartitionScanner implements Closeable {
   /** Extents are stored in the order of their references, so one stream serves them all. */
   private void readExtent(long hash, Extent extent) throws IOException {
     if (extents == null) {
+      long endOffset = index.getBlockBytes() + index.getOutOfLineBytes();
       extents =
-          new BufferedInputStream(file.openRange(index.getBlockBytes(), index.getOutOfLineBytes()));
+          new BufferedInputStream(
+              file.openRange(extent.getFileOffset(), endOffset - extent.getFileOffset()));
     }
     byte[] data = new byte[extent.getLength() + Bytes.PADDING];
     int length = extents.readNBytes(data, 0, extent.getLength());
@@ -130,6 +152,9 @@ public final class PartitionScanner implements Closeable {
   }
 
   private void verifyTotals() throws CorruptFileException {
+    if (expected == null) {
+      return;
+    }
     if (digest.getRecordCount() != expected.recordCount()) {
       throw new CorruptFileException(
           index.getFileName(), "record count", expected.recordCount(), digest.getRecordCount());

@@ -72,6 +72,12 @@ final class RecordCursor {
     hasher = new KeyHasher(index.getSpec().hashSeed());
   }
 
+  /** Declares, before the first record is read, that the stream starts at {@code blockNumber}. */
+  void setFirstBlock(int blockNumber) {
+    nextBlockNumber = blockNumber;
+    windowOffset = (long) blockNumber * BLOCK_BYTES;
+  }
+
   /** Returns false after the last block, and must then not be called again. */
   boolean nextBlockRecord() throws IOException {
     while (nextRecord == recordCount) {

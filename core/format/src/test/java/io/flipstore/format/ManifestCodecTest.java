@@ -38,6 +38,7 @@ class ManifestCodecTest {
     "8192, -1, size_bytes must be an integer",
     "8192, 1.5, size_bytes must be an integer",
     "8192, 8191, 'size is 8191 bytes, expected a positive multiple of 4096'",
+    "0.25, 1.25, top_value_ratio must be a number from 0 to 1",
     "cookies, ../cookies, Invalid table name"
   })
   void namesTheInvalidField(String original, String replacement, String expectedMessage) {

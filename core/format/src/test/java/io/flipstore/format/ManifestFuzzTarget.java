@@ -26,7 +26,8 @@ public final class ManifestFuzzTarget {
               List.of(
                   new ColumnStatistics(
                       "score", "int64", 3, 7, Map.of("integer", 4L, "missing", 3L)))),
-          new BuildId(-9));
+          new BuildId(-9),
+          new ContentSummary(0.25, new RowChanges(new BuildId(-9), 1, 2, 3, 1.0)));
 
   private ManifestFuzzTarget() {}
 

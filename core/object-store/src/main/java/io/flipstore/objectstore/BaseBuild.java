@@ -82,14 +82,13 @@ public final class BaseBuild {
         : PartitionCounts.inheritCount(rawBytes, rowCount, manifest);
   }
 
-  /**
-   * Returns the base's files, or {@link BaseFiles#NONE} unless it has {@code partitionCount} of
-   * them.
-   */
-  public BaseFiles getFiles(int partitionCount) {
-    return manifest != null && manifest.getPartitionCount() == partitionCount
-        ? new BaseFiles(manifest)
-        : BaseFiles.NONE;
+  /** Returns null without a base. */
+  public @Nullable Manifest getManifest() {
+    return manifest;
+  }
+
+  public BaseFiles getFiles() {
+    return manifest == null ? BaseFiles.NONE : new BaseFiles(manifest);
   }
 
   /** Names the base in the new build's manifest, if that lists a patch. */

@@ -6,16 +6,12 @@ import io.flipstore.format.PartitionInfo;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.io.Serializable;
-import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Locates the partition files of a {@link BaseBuild}. It is small enough to send to every task. */
 public final class BaseFiles implements Serializable {
   public static final BaseFiles NONE = new BaseFiles("", 0, new long[0]);
 
   private static final long serialVersionUID = 1L;
-  private static final Logger LOG = LoggerFactory.getLogger(BaseFiles.class);
 
   private final String table;
   private final long buildId;
@@ -34,21 +30,17 @@ public final class BaseFiles implements Serializable {
     this.fileSizes = fileSizes;
   }
 
-  /** Reads the index of one file. Returns empty if there is no base, or the file is unreadable. */
-  public Optional<BasePartition> openPartition(BlobStore store, int partition) {
-    if (fileSizes.length == 0) {
-      return Optional.empty();
-    }
+  /** Returns 0 without a base. */
+  public int getPartitionCount() {
+    return fileSizes.length;
+  }
+
+  /** Reads the index of one file. The caller closes the result. */
+  public BasePartition openPartition(BlobStore store, int partition) throws IOException {
     BuildId id = new BuildId(buildId);
     String key = BucketLayout.getPartitionKey(table, id, partition);
     BlobReader file = new BlobReader(store.withLongRetries(), key);
-    try {
-      return Optional.of(
-          new BasePartition(
-              file, PartitionIndex.load(file, fileSizes[partition], key, id, partition)));
-    } catch (IOException e) {
-      LOG.warn("Partition {} gets no patch: {}", partition, e.getMessage());
-      return Optional.empty();
-    }
+    return new BasePartition(
+        file, PartitionIndex.load(file, fileSizes[partition], key, id, partition));
   }
 }

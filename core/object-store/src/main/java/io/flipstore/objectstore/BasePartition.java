@@ -3,19 +3,26 @@ package io.flipstore.objectstore;
 import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.FileHandle;
 import io.flipstore.format.PartitionIndex;
+import io.flipstore.format.PartitionScanner;
 import io.flipstore.format.PatchEncoder;
 import io.flipstore.format.PatchReader;
 import io.flipstore.format.PatchSpec;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One partition file of a {@link BaseBuild}, against which a builder writes a patch. */
-public final class BasePartition {
+/**
+ * One partition file of a {@link BaseBuild}, against which a builder counts changes and writes a
+ * patch. Not thread-safe.
+ */
+public final class BasePartition implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(BasePartition.class);
   private static final int BUFFER_BYTES = 64 * 1024;
 
@@ -24,6 +31,7 @@ public final class BasePartition {
 
   private final BlobReader file;
   private final PartitionIndex index;
+  private @Nullable FileHandle localCopy;
 
   BasePartition(BlobReader file, PartitionIndex index) {
     this.file = file;
@@ -32,6 +40,20 @@ public final class BasePartition {
 
   public PartitionIndex getIndex() {
     return index;
+  }
+
+  /** Streams the records from about {@code minHash}, a hash of this partition. */
+  public PartitionScanner openScanner(long minHash) throws IOException {
+    return PartitionScanner.openAtHash(file::openRange, index, minHash);
+  }
+
+  /**
+   * Returns all records, from a copy in {@code directory} that {@link #tryWritePatch} also uses.
+   */
+  public PartitionScanner downloadRecords(Path directory) throws IOException {
+    FileHandle copy = downloadFile(directory);
+    return PartitionScanner.openAtHash(
+        (offset, length) -> copy.openStream(offset), index, index.getSpec().getMinHash());
   }
 
   /**
@@ -45,8 +67,8 @@ public final class BasePartition {
     if (targetIndex.getFileBytes() < MIN_FILE_BYTES) {
       return false;
     }
-    FileHandle baseCopy = FileHandle.createTemporary(patchFile.getDirectory());
-    try (baseCopy) {
+    try {
+      FileHandle baseCopy = downloadFile(patchFile.getDirectory());
       if (tryEncodePatch(targetFile, targetIndex, baseCopy, patchFile)) {
         provePatch(patchFile, PatchSpec.between(index, targetIndex), baseCopy, targetFile);
         return true;
@@ -57,15 +79,31 @@ public final class BasePartition {
     return false;
   }
 
+  /** Returns the temporary copy of the file, which the first call creates in {@code directory}. */
+  private FileHandle downloadFile(Path directory) throws IOException {
+    if (localCopy == null) {
+      FileHandle copy = FileHandle.createTemporary(directory);
+      try (InputStream download = file.openStream();
+          OutputStream output = Channels.newOutputStream(copy.getWriteChannel())) {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        for (int count; (count = download.readNBytes(buffer, 0, BUFFER_BYTES)) > 0; ) {
+          output.write(buffer, 0, count);
+        }
+      } catch (IOException e) {
+        copy.close();
+        throw e;
+      }
+      localCopy = copy;
+    }
+    return localCopy;
+  }
+
   private boolean tryEncodePatch(
       FileHandle targetFile, PartitionIndex targetIndex, FileHandle baseCopy, FileHandle patchFile)
       throws IOException {
-    try (InputStream download = file.openStream();
-        OutputStream copy = Channels.newOutputStream(baseCopy.getWriteChannel());
-        InputStream target = targetFile.openStream(0);
-        OutputStream patch = Channels.newOutputStream(patchFile.getWriteChannel())) {
+    try (OutputStream patch = Channels.newOutputStream(patchFile.getWriteChannel())) {
       return new PatchEncoder(
-              index, new CopyingInputStream(download, copy), targetIndex, target, patch)
+              index, baseCopy.openStream(0), targetIndex, targetFile.openStream(0), patch)
           .tryEncodePatch();
     }
   }
@@ -97,32 +135,10 @@ public final class BasePartition {
     }
   }
 
-  /** Writes every byte that is read to {@code copy}. */
-  private static final class CopyingInputStream extends InputStream {
-    private final InputStream source;
-    private final OutputStream copy;
-
-    CopyingInputStream(InputStream source, OutputStream copy) {
-      this.source = source;
-      this.copy = copy;
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) throws IOException {
-      int count = source.read(target, offset, length);
-      if (count > 0) {
-        copy.write(target, offset, count);
-      }
-      return count;
-    }
-
-    @Override
-    public int read() throws IOException {
-      int value = source.read();
-      if (value >= 0) {
-        copy.write(value);
-      }
-      return value;
+  @Override
+  public void close() throws IOException {
+    if (localCopy != null) {
+      localCopy.close();
     }
   }
 }

@@ -1,6 +1,8 @@
 package io.flipstore.builder;
 
 import io.flipstore.objectstore.BaseBuild;
+import io.flipstore.partitioner.HashFunction;
+import io.flipstore.partitioner.TemporaryDirectory;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;

@@ -16,6 +16,8 @@ import io.flipstore.input.SplitReader;
 import io.flipstore.input.reader.FileSource;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.partitioner.HashRange;
+import io.flipstore.partitioner.Interrupts;
 import io.flipstore.protocol.Limits;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -140,7 +142,7 @@ public final class BuildExporter {
         (key, keyOffset, keyLength, value, valueOffset, valueLength, _) ->
             digest.addRecord(key, keyOffset, keyLength, value, valueOffset, valueLength);
     while (reader.readNextSplit(sink)) {
-      Workers.checkInterrupt();
+      Interrupts.checkInterrupt();
     }
     return digest;
   }

@@ -4,6 +4,8 @@ import io.flipstore.format.HashedRecord;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionScanner;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.partitioner.HashRange;
+import io.flipstore.partitioner.Interrupts;
 import io.flipstore.protocol.KeyHasher;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,7 +30,7 @@ final class BuildScanner implements Closeable {
   /** Returns null after the last record. */
   @Nullable HashedRecord readRecord() throws IOException {
     while (true) {
-      Workers.checkInterrupt();
+      Interrupts.checkInterrupt();
       HashedRecord record = scanner.readRecord();
       if (record == null) {
         if (partition == lastPartition) {

@@ -4,6 +4,7 @@ import io.flipstore.format.DuplicateReport;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
+import io.flipstore.partitioner.Interrupts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ final class DuplicateLocator {
   private boolean scanSplits(SplitReader reader) throws IOException {
     RecordSink sink = new MatchingSink();
     while (!isComplete() && reader.readNextSplit(sink)) {
-      Workers.checkInterrupt();
+      Interrupts.checkInterrupt();
     }
     return isComplete();
   }

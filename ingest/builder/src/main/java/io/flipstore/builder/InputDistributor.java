@@ -1,17 +1,19 @@
 package io.flipstore.builder;
 
 import io.flipstore.format.InputStatistics;
-import io.flipstore.format.RecordLimits;
 import io.flipstore.format.RecordSample;
-import io.flipstore.input.RecordSink;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
+import io.flipstore.partitioner.BucketSet;
+import io.flipstore.partitioner.HashFunction;
+import io.flipstore.partitioner.Interrupts;
+import io.flipstore.partitioner.RecordDistributor;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The first phase of a build: each thread distributes input records to the buckets by hash. */
-final class InputDistributor implements RecordSink {
+final class InputDistributor {
   /** What the first phase has learned of the records. */
   record Summary(
       List<RecordSample> samples, long rowCount, int maxRecordBytes, InputStatistics statistics) {}
@@ -20,15 +22,7 @@ final class InputDistributor implements RecordSink {
   private static final long USEFUL_TOTAL_BUFFER_BYTES = 512 << 20;
   private static final long USEFUL_WORKER_BUFFER_BYTES = 16 << 20;
 
-  private final BucketWriter writer;
-  private final AtomicInteger maxRecordBytes;
-  private final RecordSample sample = new RecordSample();
-  private long rowCount;
-
-  private InputDistributor(BucketWriter writer, AtomicInteger maxRecordBytes) {
-    this.writer = writer;
-    this.maxRecordBytes = maxRecordBytes;
-  }
+  private InputDistributor() {}
 
   /** Reads all of {@code source} into {@code buckets}. */
   static Summary distributeRecords(BuildContext context, RecordSource source, BucketSet buckets)
@@ -38,18 +32,21 @@ final class InputDistributor implements RecordSink {
     AtomicInteger maxRecordBytes = new AtomicInteger();
     AtomicInteger nextWorkerIndex = new AtomicInteger();
     try (SplitReader reader = source.openReader(context.settings().temporaryDirectory())) {
-      List<InputDistributor> workers =
+      List<RecordDistributor> workers =
           context.runPhase(
               BuildProgress.Phase.READING,
               () ->
-                  new InputDistributor(
-                          new BucketWriter(buckets, hashFunction, bufferBytes), maxRecordBytes)
-                      .readSplits(reader, context.settings(), nextWorkerIndex.getAndIncrement()),
+                  readSplits(
+                      reader,
+                      new RecordDistributor(buckets, hashFunction, bufferBytes),
+                      maxRecordBytes,
+                      context.settings(),
+                      nextWorkerIndex.getAndIncrement()),
               reader::getProgress);
       reader.checkComplete();
       return new Summary(
-          workers.stream().map(worker -> worker.sample).toList(),
-          workers.stream().mapToLong(worker -> worker.rowCount).sum(),
+          workers.stream().map(RecordDistributor::getSample).toList(),
+          workers.stream().mapToLong(worker -> worker.getTotals().getRecordCount()).sum(),
           maxRecordBytes.get(),
           reader.getStatistics());
     }
@@ -62,33 +59,20 @@ final class InputDistributor implements RecordSink {
     return Math.min(usefulBytes, settings.getWorkerMemoryBytes() / 3);
   }
 
-  @Override
-  public void acceptRecord(
-      byte[] key,
-      int keyOffset,
-      int keyLength,
-      byte[] value,
-      int valueOffset,
-      int valueLength,
-      long line)
-      throws IOException {
-    RecordLimits.checkLengths(keyLength, valueLength);
-    if (keyLength + valueLength > maxRecordBytes.get()) {
-      maxRecordBytes.accumulateAndGet(keyLength + valueLength, Math::max);
-    }
-    rowCount++;
-    sample.offer(key, keyOffset, keyLength, value, valueOffset, valueLength);
-    writer.addRecord(key, keyOffset, keyLength, value, valueOffset, valueLength);
-  }
-
   /** Returns early if large records leave no memory for this worker. Worker 0 never does. */
-  private InputDistributor readSplits(SplitReader reader, BuildSettings settings, int workerIndex)
+  private static RecordDistributor readSplits(
+      SplitReader reader,
+      RecordDistributor distributor,
+      AtomicInteger maxRecordBytes,
+      BuildSettings settings,
+      int workerIndex)
       throws IOException {
     while (workerIndex < settings.reserveRecordMemory(maxRecordBytes.get()).getWorkerCount()
-        && reader.readNextSplit(this)) {
-      Workers.checkInterrupt();
+        && reader.readNextSplit(distributor)) {
+      maxRecordBytes.accumulateAndGet(distributor.getMaxRecordBytes(), Math::max);
+      Interrupts.checkInterrupt();
     }
-    writer.finish();
-    return this;
+    distributor.finish();
+    return distributor;
   }
 }

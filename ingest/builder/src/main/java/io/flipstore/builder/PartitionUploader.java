@@ -4,6 +4,7 @@ import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.partitioner.Interrupts;
 import java.io.IOException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
@@ -61,7 +62,7 @@ final class PartitionUploader implements AutoCloseable {
         Workers.getResult(completed);
       }
     } catch (InterruptedException e) {
-      throw Workers.convertInterrupt();
+      throw Interrupts.convertInterrupt();
     }
   }
 }

@@ -9,6 +9,12 @@ import io.flipstore.input.history.InputHistory;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.partitioner.BucketSet;
+import io.flipstore.partitioner.HashRange;
+import io.flipstore.partitioner.PartitionPlan;
+import io.flipstore.partitioner.PartitionProducer;
+import io.flipstore.partitioner.PartitionResult;
+import io.flipstore.partitioner.TemporaryDirectory;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.time.Instant;
@@ -81,9 +87,30 @@ public final class TableBuilder {
       InputDistributor.Summary input = InputDistributor.distributeRecords(context, source, buckets);
       settings.expectations().checkRowCount(input.rowCount());
       BuildContext sizedContext = context.reserveRecordMemory(input.maxRecordBytes());
-      PartitionProducer producer =
-          new PartitionProducer(sizedContext, buckets, input.samples(), store, uploader);
-      DuplicateReport duplicates = producer.producePartitions();
+      int partitionCount =
+          Objects.requireNonNullElse(
+              settings.partitionCount(),
+              context.base().choosePartitionCount(buckets.getRawBytes(), buckets.getRecordCount()));
+      PartitionPlan plan =
+          new PartitionPlan(
+              context.table(),
+              context.buildId().value(),
+              context.hashSeed(),
+              partitionCount,
+              context.base().getFiles());
+      PartitionScheduler scheduler =
+          new PartitionScheduler(
+              sizedContext,
+              new PartitionProducer(
+                  plan,
+                  buckets,
+                  input.samples(),
+                  context.directory(),
+                  store,
+                  uploader::startUpload),
+              partitionCount);
+      DuplicateReport duplicates = scheduler.producePartitions();
+      uploader.awaitUploads();
       if (duplicates.hasConflicts()) {
         throw new InputException(
             DuplicateLocator.describeConflicts(sizedContext, source, duplicates)
@@ -99,7 +126,10 @@ public final class TableBuilder {
               startTime,
               source.getKeyColumn(),
               source.getValueColumns(),
-              producer.getPartitions())
+              scheduler.getResults().stream().map(PartitionResult::getInfo).toList())
+          .withContent(
+              PartitionResult.summarizeContent(
+                  scheduler.getResults(), context.base().getManifest()))
           .withStatistics(input.statistics());
     }
   }

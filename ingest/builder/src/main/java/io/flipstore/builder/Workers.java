@@ -1,9 +1,10 @@
 package io.flipstore.builder;
 
+import static io.flipstore.partitioner.Interrupts.checkInterrupt;
+import static io.flipstore.partitioner.Interrupts.convertInterrupt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -114,17 +115,5 @@ final class Workers {
         case null, default -> throw new IOException(e);
       }
     }
-  }
-
-  /** Throws if another worker has failed. */
-  static void checkInterrupt() throws InterruptedIOException {
-    if (Thread.currentThread().isInterrupted()) {
-      throw convertInterrupt();
-    }
-  }
-
-  static InterruptedIOException convertInterrupt() {
-    Thread.currentThread().interrupt();
-    return new InterruptedIOException("The operation was interrupted");
   }
 }

@@ -8,6 +8,7 @@ import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.partitioner.TemporaryDirectory;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,6 @@
 package io.flipstore.spark;
 
-import static java.util.Objects.requireNonNull;
-
-import io.flipstore.input.InputException;
+import io.flipstore.format.InputStatistics;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.row.ColumnMapping;
@@ -11,6 +9,7 @@ import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.row.RowStatistics;
 import java.io.IOException;
 import java.io.Serializable;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -19,33 +18,22 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
-import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.functions;
 
 /** The rows of a DataFrame, and how to encode them as records. */
 record EncodedRows(
-    SparkSession session,
     JavaRDD<InternalRow> rows,
     RowConverter converter,
     List<ColumnType> valueTypes,
-    long jsonFileCount)
+    long jsonFileCount,
+    long plannedBytes)
     implements SparkRecords {
+  /** Spark's default for the input of a task. Its planner's estimates can be arbitrarily high. */
+  private static final long MAX_ESTIMATED_TASK_BYTES = 128L << 20;
 
-  private record Validation(
-      RecordTotals totals, MalformedRows malformedRows, RowStatistics statistics)
-      implements Serializable {
-    Validation(RowStatistics statistics) {
-      this(new RecordTotals(), new MalformedRows(), statistics);
-    }
-
-    void addValidation(Validation other) {
-      totals.addTotals(other.totals);
-      malformedRows.addRows(other.malformedRows);
-      statistics.addStatistics(other.statistics);
-    }
-  }
+  private record Report(MalformedRows malformedRows, RowStatistics statistics)
+      implements Serializable {}
 
   static EncodedRows selectRows(Dataset<?> dataset, ColumnMapping mapping) {
     return selectRows(dataset, mapping, FileSchemas.createUniform(dataset.schema()));
@@ -65,7 +53,6 @@ record EncodedRows(
     RowConverter converter = new RowConverter(mapping, dataset.schema(), fileSchemas.schemas());
     // Internal rows keep strings as bytes, and dates independent of the JVM's time zone.
     return new EncodedRows(
-        dataset.sparkSession(),
         dataset
             .select(functions.col("*"), fileSchemas.schemaIndex())
             .toDF(names)
@@ -77,55 +64,74 @@ record EncodedRows(
         mapping.valueIndexes().stream()
             .map(index -> SparkTypes.getType(dataset.schema().fields()[index].dataType()))
             .toList(),
-        Arrays.stream(dataset.inputFiles()).filter(InputFormat.JSONL::matchesFileName).count());
+        Arrays.stream(dataset.inputFiles()).filter(InputFormat.JSONL::matchesFileName).count(),
+        dataset
+            .queryExecution()
+            .optimizedPlan()
+            .stats()
+            .sizeInBytes()
+            .bigInteger()
+            .min(BigInteger.valueOf(Long.MAX_VALUE))
+            .longValue());
   }
 
   @Override
-  public JavaRDD<Row> mapRecords(HashShuffle.RecordMapper mapper) {
+  public long estimateBytes() {
+    return Math.min(plannedBytes, rows.getNumPartitions() * MAX_ESTIMATED_TASK_BYTES);
+  }
+
+  @Override
+  public JavaRDD<TaskReader> openReaders() {
     RowConverter rowConverter = converter;
-    return rows.map(row -> {
-      String problem = rowConverter.emitRow(row, mapper);
-      if (problem != null) {
-        throw new InputException("The DataFrame changed during the build: " + problem);
+    return rows.mapPartitions(
+        partition -> List.<TaskReader>of(new RowReader(partition, rowConverter)).iterator());
+  }
+
+  @Override
+  public InputStatistics checkReports(List<Serializable> reports) throws IOException {
+    MalformedRows malformedRows = new MalformedRows();
+    RowStatistics statistics = new RowStatistics(valueTypes.size());
+    for (Serializable report : reports) {
+      malformedRows.addRows(((Report) report).malformedRows());
+      statistics.addStatistics(((Report) report).statistics());
+    }
+    malformedRows.checkEmpty();
+    statistics.checkRowOriented("DataFrame", jsonFileCount);
+    return statistics.createSummary(converter.getEncoder().getMapping().valueNames(), valueTypes);
+  }
+
+  private static final class RowReader implements TaskReader {
+    private final Iterator<InternalRow> rows;
+    private final RowConverter converter;
+    private final MalformedRows malformedRows = new MalformedRows();
+    private long rowNumber;
+
+    RowReader(Iterator<InternalRow> rows, RowConverter converter) {
+      this.rows = rows;
+      this.converter = converter;
+    }
+
+    @Override
+    public boolean readRecords(RecordSink sink) throws IOException {
+      if (!rows.hasNext()) {
+        return false;
       }
-      return requireNonNull(mapper.pollRow());
-    });
-  }
-
-  @Override
-  public Summary validateRows(long hashSeed) throws IOException {
-    RowConverter rowConverter = converter;
-    JavaRDD<Validation> results =
-        rows.mapPartitions(
-            partition -> List.of(validatePartition(partition, rowConverter, hashSeed)).iterator());
-    Validation validation = new Validation(new RowStatistics(valueTypes.size()));
-    TaskResults.collectResults(results, Validation.class).forEach(validation::addValidation);
-    validation.malformedRows().checkEmpty();
-    validation.statistics().checkRowOriented("DataFrame", jsonFileCount);
-    return new Summary(
-        validation.totals(),
-        validation
-            .statistics()
-            .createSummary(converter.getEncoder().getMapping().valueNames(), valueTypes));
-  }
-
-  private static Validation validatePartition(
-      Iterator<InternalRow> partition, RowConverter converter, long hashSeed) throws IOException {
-    Validation validation = new Validation(converter.getEncoder().getStatistics());
-    RecordSink sink = validation.totals().createSink(hashSeed);
-
-    for (long row = 1; partition.hasNext(); row++) {
-      String problem = converter.emitRow(partition.next(), sink);
+      rowNumber++;
+      String problem = converter.emitRow(rows.next(), sink);
       if (problem != null) {
-        validation
-            .malformedRows()
-            .addRow("DataFrame partition " + TaskContext.getPartitionId() + ", row ", row, problem);
-        if (validation.malformedRows().isOverLimit()) {
-          validation.malformedRows().markCountPartial();
-          break;
+        malformedRows.addRow(
+            "DataFrame partition " + TaskContext.getPartitionId() + ", row ", rowNumber, problem);
+        if (malformedRows.isOverLimit()) {
+          malformedRows.markCountPartial();
+          return false;
         }
       }
+      return true;
     }
-    return validation;
+
+    @Override
+    public Serializable getReport() {
+      return new Report(malformedRows, converter.getEncoder().getStatistics());
+    }
   }
 }

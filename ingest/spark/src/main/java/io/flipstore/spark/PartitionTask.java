@@ -1,105 +1,105 @@
 package io.flipstore.spark;
 
-import static java.util.Objects.requireNonNull;
-
 import io.flipstore.format.DuplicateReport;
-import io.flipstore.format.FileHandle;
-import io.flipstore.format.PartitionIndex;
-import io.flipstore.format.PartitionInfo;
-import io.flipstore.format.PartitionReader;
-import io.flipstore.format.PartitionSpec;
-import io.flipstore.format.PartitionWriter;
-import io.flipstore.format.RecordSample;
-import io.flipstore.format.Sha256;
-import io.flipstore.objectstore.BaseFiles;
-import io.flipstore.objectstore.BasePartition;
 import io.flipstore.objectstore.BlobStore;
-import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
-import io.flipstore.protocol.BuildId;
+import io.flipstore.partitioner.BucketSet;
+import io.flipstore.partitioner.ExternalSorter;
+import io.flipstore.partitioner.HashFunction;
+import io.flipstore.partitioner.PartitionPlan;
+import io.flipstore.partitioner.PartitionProducer;
+import io.flipstore.partitioner.PartitionResult;
+import io.flipstore.partitioner.RecordDistributor;
+import io.flipstore.partitioner.RecordTotals;
+import io.flipstore.partitioner.SpillRecord;
+import io.flipstore.partitioner.TemporaryDirectory;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.SparkFiles;
 import org.apache.spark.api.java.function.Function2;
-import org.apache.spark.sql.catalyst.InternalRow;
 
 /**
- * Writes and uploads one partition file and its patch. Any number of attempts may run, at any time:
- * only the first upload is stored, and every other attempt checks that the stored file equals its
- * own. So the manifest describes the stored file, whichever attempt's result Spark accepts.
+ * Sorts one shard, in bounded memory, and uploads its partition files and patches. Any number of
+ * attempts may run, at any time: only the first upload is stored, and every other attempt checks
+ * that the stored file equals its own. So the manifest describes the stored file, whichever
+ * attempt's result Spark accepts.
+ *
+ * @param shardBytes the average size of a shard's keys and values
  */
-record PartitionTask(BuildTarget target, int partitionCount, BaseFiles baseFiles)
-    implements Function2<Integer, Iterator<InternalRow>, Iterator<PartitionTask.Result>> {
+record PartitionTask(StoreConnector connector, PartitionPlan plan, int shardCount, long shardBytes)
+    implements Function2<Integer, Iterator<byte[]>, Iterator<PartitionTask.Result>> {
 
   record Result(
-      PartitionInfo partition,
+      List<PartitionResult> partitions,
       RecordTotals totals,
       DuplicateReport duplicates,
       boolean differsFromStoredFile)
       implements Serializable {}
 
+  private static final long TARGET_BUCKET_BYTES = 2 << 20;
+  private static final int MAX_BUCKET_INDEX_BITS = 8;
+  private static final long WRITE_BUFFER_BYTES = 8 << 20;
+  private static final long SORT_MEMORY_BYTES = 32 << 20;
+
   @Override
-  public Iterator<Result> call(Integer partition, Iterator<InternalRow> records)
-      throws IOException {
-    try (FileHandle file = FileHandle.createTemporary(Path.of(SparkFiles.getRootDirectory()));
-        BlobStore store = target.connector().openStore()) {
-      return List.of(producePartition(partition, records, file, store)).iterator();
+  public Iterator<Result> call(Integer shard, Iterator<byte[]> chunks) throws IOException {
+    if (shard == shardCount) { // This Spark partition has the summaries of the map tasks.
+      return Collections.emptyIterator();
+    }
+    try (BlobStore store = connector.openStore()) {
+      return List.of(produceShard(shard, chunks, Path.of(SparkFiles.getRootDirectory()), store))
+          .iterator();
     }
   }
 
-  Result producePartition(
-      int partition, Iterator<InternalRow> records, FileHandle file, BlobStore store)
+  Result produceShard(int shard, Iterator<byte[]> chunks, Path temporaryDirectory, BlobStore store)
       throws IOException {
-    BuildId buildId = new BuildId(target.buildId());
-    KeyHasher hasher = new KeyHasher(target.hashSeed());
-    RecordTotals totals = new RecordTotals();
-    RecordSample sample = new RecordSample();
-    DuplicateReport duplicates = new DuplicateReport();
-    Optional<BasePartition> base = baseFiles.openPartition(store, partition);
-    PartitionInfo info;
-    try (PartitionWriter writer =
-        new PartitionWriter(
-            file,
-            new PartitionSpec(buildId, target.hashSeed(), partition, partitionCount),
-            duplicates)) {
-      base.map(BasePartition::getIndex).ifPresent(writer::inheritAlphabets);
-      while (records.hasNext()) {
-        InternalRow record = records.next();
-        byte[] key = record.getBinary(HashShuffle.KEY_INDEX);
-        byte[] value = record.getBinary(HashShuffle.VALUE_INDEX);
-        long hash = hasher.hashKey(key);
-        writer.add(hash, key, value);
-        totals.addRecord(hash, key.length + value.length);
-        sample.offer(key, value);
+    int partitionsPerShard = plan.partitionCount() / shardCount;
+    int first = shard * partitionsPerShard;
+    int last = first + partitionsPerShard - 1;
+    HashFunction hashFunction = new KeyHasher(plan.hashSeed())::hashKey;
+    try (TemporaryDirectory directory = new TemporaryDirectory(temporaryDirectory);
+        BucketSet buckets =
+            new BucketSet(plan.getRange(first, last), chooseBucketIndexBits(), directory)) {
+      RecordDistributor distributor =
+          new RecordDistributor(buckets, hashFunction, WRITE_BUFFER_BYTES);
+      while (chunks.hasNext()) {
+        SpillRecord.readChunk(chunks.next(), distributor);
       }
-      info = writer.finish();
+      distributor.finish();
+      AtomicBoolean differsFromStoredFile = new AtomicBoolean();
+      PartitionProducer.Uploader uploader =
+          (key, file, sha256) -> {
+            try (file) {
+              // The patch of a file that differs would not produce the stored file.
+              if (!differsFromStoredFile.get()
+                  && !new BuildRepository(store).createFile(key, file, sha256)) {
+                differsFromStoredFile.set(true);
+              }
+            }
+          };
+      DuplicateReport duplicates = new DuplicateReport();
+      List<PartitionResult> partitions =
+          new PartitionProducer(
+                  plan, buckets, List.of(distributor.getSample()), directory, store, uploader)
+              .producePartitions(
+                  first,
+                  last,
+                  new ExternalSorter(hashFunction, SORT_MEMORY_BYTES, directory),
+                  duplicates);
+      return new Result(
+          partitions, distributor.getTotals(), duplicates, differsFromStoredFile.get());
     }
-    if (duplicates.hasConflicts()) {
-      return new Result(info, totals, duplicates, false);
-    }
-    PartitionIndex index;
-    try (PartitionReader reader = PartitionReader.open(file, buildId, partition)) {
-      sample.verify(reader);
-      index = reader.getIndex();
-    }
-    String objectKey = BucketLayout.getPartitionKey(target.table(), buildId, partition);
-    BuildRepository repository = new BuildRepository(store);
-    boolean isStored = repository.createFile(objectKey, file, requireNonNull(info.sha256()));
-    try (FileHandle patch = FileHandle.createTemporary(file.getDirectory())) {
-      if (isStored && base.isPresent() && base.get().tryWritePatch(file, index, patch)) {
-        isStored =
-            repository.createFile(
-                BucketLayout.getPatchKey(target.table(), buildId, partition),
-                patch,
-                Sha256.hashStream(patch.openStream(0)));
-        info = info.withPatchBytes(patch.getSizeBytes());
-      }
-    }
-    return new Result(info, totals, duplicates, !isStored);
+  }
+
+  private int chooseBucketIndexBits() {
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(shardBytes / TARGET_BUCKET_BYTES);
+    return Math.max(1, Math.min(bits, MAX_BUCKET_INDEX_BITS));
   }
 }

@@ -14,6 +14,9 @@ import io.flipstore.input.row.Header;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.partitioner.PartitionPlan;
+import io.flipstore.partitioner.PartitionResult;
+import io.flipstore.partitioner.RecordTotals;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * All parameters are strings and numbers, so that Scala and PySpark can pass them unconverted.
  */
 public final class SparkTableBuilder {
+  private static final int ESTIMATED_ROW_BYTES = 64;
+
   private final StoreConnector connector;
   private final List<String> valueColumns = new ArrayList<>();
   private final List<String> keyNames = new ArrayList<>();
@@ -123,7 +128,8 @@ public final class SparkTableBuilder {
    * Uploads every partition file and then the manifest. A failed build with a random id deletes its
    * objects.
    *
-   * @param rows evaluated twice; it must have the same keys each time
+   * @param rows evaluated once. Spark evaluates a part again if it loses an executor, and that part
+   *     must then have the same keys
    * @return the build id for {@code flipstore publish}
    * @throws InputException if a column is missing, rows are malformed or a key has different values
    */
@@ -174,14 +180,13 @@ public final class SparkTableBuilder {
       }
       BuildRepository repository = new BuildRepository(store);
       BaseBuild base = BaseBuild.findBase(repository, table, id, baseSelector, hashSeed);
-      BuildTarget target = new BuildTarget(connector, table, id.value(), base.getHashSeed());
       repository.runBuild(
           table,
           id,
           /* isIdRandom= */ buildId == null,
           () -> {
             history.recordFiles(id, Instant.now(), files);
-            Manifest manifest = uploadPartitions(records, selection, target, base);
+            Manifest manifest = uploadPartitions(records, selection, table, id, base);
             if (input != null) {
               input.checkUnchanged();
             }
@@ -198,10 +203,13 @@ public final class SparkTableBuilder {
   }
 
   private Manifest uploadPartitions(
-      SparkRecords rows, ColumnSelection selection, BuildTarget target, BaseBuild base)
+      SparkRecords rows, ColumnSelection selection, String table, BuildId id, BaseBuild base)
       throws IOException {
     Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    SparkRecords.Summary summary = rows.validateRows(target.hashSeed());
+    ChunkShuffle input =
+        ChunkShuffle.shuffleRecords(
+            rows.openReaders(), base.getHashSeed(), chooseShardCount(rows, base));
+    ChunkShuffle.Summary summary = input.readInput(rows);
     RecordTotals expectedTotals = summary.totals();
     expectations.checkRowCount(expectedTotals.getRecordCount());
     int count =
@@ -209,11 +217,16 @@ public final class SparkTableBuilder {
             partitionCount,
             base.choosePartitionCount(
                 expectedTotals.getRawBytes(), expectedTotals.getRecordCount()));
+    ChunkShuffle shards = input.alignShards(count, expectedTotals.getRawBytes());
+    PartitionTask task =
+        new PartitionTask(
+            connector,
+            new PartitionPlan(table, id.value(), base.getHashSeed(), count, base.getFiles()),
+            shards.shardCount(),
+            expectedTotals.getRawBytes() / shards.shardCount());
     List<PartitionTask.Result> results =
         TaskResults.collectResults(
-            HashShuffle.sortRecords(rows, target.hashSeed(), count)
-                .mapPartitionsWithIndex(
-                    new PartitionTask(target, count, base.getFiles(count)), false),
+            shards.chunks().mapPartitionsWithIndex(task, /* preservesPartitioning= */ false),
             PartitionTask.Result.class);
 
     RecordTotals actualTotals = new RecordTotals();
@@ -230,15 +243,30 @@ public final class SparkTableBuilder {
     if (duplicates.hasConflicts()) {
       throw new InputException(duplicates.describeConflicts());
     }
+    List<PartitionResult> partitions =
+        results.stream().flatMap(result -> result.partitions().stream()).toList();
     return new Manifest(
             Manifest.FORMAT_VERSION,
-            target.table(),
-            new BuildId(target.buildId()),
-            target.hashSeed(),
+            table,
+            id,
+            base.getHashSeed(),
             startTime,
             selection.key().definition().formatKeyColumn(),
             selection.valueColumns(),
-            results.stream().map(PartitionTask.Result::partition).toList())
+            partitions.stream().map(PartitionResult::getInfo).toList())
+        .withContent(PartitionResult.summarizeContent(partitions, base.getManifest()))
         .withStatistics(summary.statistics());
+  }
+
+  /** Predicts the partition count. A prediction that is too low usually needs no second shuffle. */
+  private int chooseShardCount(SparkRecords rows, BaseBuild base) {
+    if (partitionCount != null) {
+      return partitionCount;
+    }
+    Manifest manifest = base.getManifest();
+    long lowBytes = rows.estimateBytes() / 2;
+    return manifest != null
+        ? manifest.getPartitionCount()
+        : PartitionCounts.chooseCount(lowBytes, lowBytes / ESTIMATED_ROW_BYTES);
   }
 }

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
@@ -20,17 +22,24 @@ final class TaskResults {
   static <T extends Serializable> List<T> collectResults(JavaRDD<T> results, Class<T> type)
       throws IOException {
     List<T> collected = new ArrayList<>();
+    for (byte[] bytes : runJob(() -> results.map(TaskResults::serializeResult).collect())) {
+      collected.add(deserializeValue(bytes, type));
+    }
+    return collected;
+  }
+
+  /** Runs an action of Spark, and unwraps a task's {@link InputException}. */
+  static <T> T runJob(Supplier<T> action) throws InputException {
     try {
-      for (byte[] bytes : results.map(TaskResults::serializeResult).collect()) {
-        collected.add(deserializeValue(bytes, type));
-      }
+      return action.get();
     } catch (Exception e) { // Spark does not declare its checked exceptions.
-      if (e.getCause() instanceof InputException invalidInput) {
+      Throwable cause =
+          e.getCause() instanceof UncheckedIOException wrapper ? wrapper.getCause() : e.getCause();
+      if (cause instanceof InputException invalidInput) {
         throw invalidInput;
       }
       throw e;
     }
-    return collected;
   }
 
   /** Returns one partition for each of {@code values}. */
@@ -45,7 +54,7 @@ final class TaskResults {
         .map(bytes -> deserializeValue(bytes, type));
   }
 
-  private static <T> T deserializeValue(byte[] bytes, Class<T> type) throws IOException {
+  static <T> T deserializeValue(byte[] bytes, Class<T> type) throws IOException {
     try (ObjectInputStream input = new ObjectInputStream(new ByteArrayInputStream(bytes))) {
       return type.cast(input.readObject());
     } catch (ClassNotFoundException e) {
@@ -53,7 +62,7 @@ final class TaskResults {
     }
   }
 
-  private static byte[] serializeResult(Serializable result) throws IOException {
+  static byte[] serializeResult(Serializable result) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
       output.writeObject(result);

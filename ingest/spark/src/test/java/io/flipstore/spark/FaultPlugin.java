@@ -2,6 +2,7 @@ package io.flipstore.spark;
 
 import java.io.File;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
@@ -11,7 +12,8 @@ import org.apache.spark.api.plugin.SparkPlugin;
 public final class FaultPlugin implements SparkPlugin, ExecutorPlugin {
   /**
    * The job property that names a file "kill" or "stall". The task that deletes it has the fault.
-   * The deletion of a file "*.csv" is itself the fault.
+   * The deletion of a file "*.csv" is itself the fault. With a file "lose-shuffle", the first task
+   * that has read a shuffle deletes the shuffle files of all executors.
    */
   static final String FAULT_FILE_PROPERTY = "flipstore.test.fault.file";
 
@@ -36,9 +38,17 @@ public final class FaultPlugin implements SparkPlugin, ExecutorPlugin {
   public void onTaskSucceeded() {
     TaskContext context = CONTEXT.get();
     String faultFile = context.getLocalProperty(FAULT_FILE_PROPERTY);
-    boolean hasUploaded =
-        context.partitionId() == 0 && context.taskMetrics().shuffleReadMetrics().recordsRead() > 0;
-    if (faultFile == null || !hasUploaded || !new File(faultFile).delete()) {
+    if (faultFile == null || context.taskMetrics().shuffleReadMetrics().recordsRead() == 0) {
+      return;
+    }
+    File file = new File(faultFile);
+    if (faultFile.endsWith("lose-shuffle")) {
+      if (file.delete()) {
+        deleteShuffleFiles(file.getParentFile());
+      }
+      return;
+    }
+    if (context.partitionId() != 0 || !file.delete()) {
       return;
     }
     if (faultFile.endsWith(".csv")) {
@@ -49,6 +59,15 @@ public final class FaultPlugin implements SparkPlugin, ExecutorPlugin {
     }
     while (!Thread.interrupted()) {
       LockSupport.park();
+    }
+  }
+
+  private static void deleteShuffleFiles(File file) {
+    File[] children = file.listFiles();
+    if (children != null) {
+      Stream.of(children).forEach(FaultPlugin::deleteShuffleFiles);
+    } else if (file.getName().startsWith("shuffle_")) {
+      file.delete();
     }
   }
 }

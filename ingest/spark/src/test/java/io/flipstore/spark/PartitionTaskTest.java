@@ -3,16 +3,14 @@ package io.flipstore.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.format.FileHandle;
 import io.flipstore.objectstore.BaseFiles;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.partitioner.PartitionPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,17 +24,15 @@ class PartitionTaskTest {
     List<BlobInfo> storedObjects = store.list("");
     PartitionTask.Result repeated = runAttempt("first");
     assertThat(repeated.differsFromStoredFile()).isFalse();
-    assertThat(repeated.partition()).isEqualTo(first.partition());
+    assertThat(repeated.partitions().get(0).getInfo())
+        .isEqualTo(first.partitions().get(0).getInfo());
     assertThat(runAttempt("other").differsFromStoredFile()).isTrue();
     assertThat(store.list("")).hasSize(1).isEqualTo(storedObjects);
   }
 
   private PartitionTask.Result runAttempt(String value) throws IOException {
-    InternalRow record =
-        new GenericInternalRow(new Object[] {0, 0L, new byte[] {1}, value.getBytes(UTF_8)});
-    try (FileHandle file = FileHandle.createTemporary(directory)) {
-      return new PartitionTask(new BuildTarget(null, "table", 1, 2), 1, BaseFiles.NONE)
-          .producePartition(0, List.of(record).iterator(), file, store);
-    }
+    byte[] chunk = ("\5\0\0\2\0k" + value).getBytes(UTF_8); // A 5-byte value and a 1-byte key.
+    return new PartitionTask(null, new PartitionPlan("table", 1, 2, 1, BaseFiles.NONE), 1, 6)
+        .produceShard(0, List.of(chunk).iterator(), directory, store);
   }
 }

@@ -55,11 +55,7 @@ public final class ScenarioJob {
     buildTable("repeated", rows.union(rows));
     buildTable("retry", rows.filter((FilterFunction<Row>) ScenarioJob::failFirstAttempt));
     for (String fault : List.of("stall", "kill")) {
-      session
-          .sparkContext()
-          .setLocalProperty(
-              FaultPlugin.FAULT_FILE_PROPERTY,
-              Files.createFile(configurationFile.resolveSibling(fault)).toString());
+      injectFault(session, fault);
       buildTable(fault, rows);
     }
     buildTable("patched", rows.where("id % 50 != 0"));
@@ -67,8 +63,19 @@ public final class ScenarioJob {
     buildTable("empty", rows.where("length(text) > 99"));
     buildTable("conflict", rows.selectExpr("id % 3", "text"));
     buildTable("null", rows.selectExpr("optional", "text"));
-    buildTable("changing", rows.filter((FilterFunction<Row>) row -> new Random().nextBoolean()));
+    Dataset<Row> randomRows = rows.filter((FilterFunction<Row>) row -> new Random().nextBoolean());
+    buildTable("random", randomRows);
+    injectFault(session, "lose-shuffle");
+    buildTable("changing", randomRows);
     rebuildRewrittenFiles(session);
+  }
+
+  private void injectFault(SparkSession session, String fault) throws IOException {
+    session
+        .sparkContext()
+        .setLocalProperty(
+            FaultPlugin.FAULT_FILE_PROPERTY,
+            Files.createFile(configurationFile.resolveSibling(fault)).toString());
   }
 
   private void rebuildRewrittenFiles(SparkSession session) throws IOException {

@@ -8,7 +8,9 @@ import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.history.InputHistory;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.partitioner.SpillRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
@@ -36,23 +38,31 @@ final class SelectedRecords {
       ZeroPadding zeroPadding,
       List<String> keyNames)
       throws IOException {
-    SparkRecords records;
     try {
       SparkInput files = new SparkInput(session, format, options, LiveManifestLookup.NONE, input);
       new InputHistory(new InMemoryBlobStore(), "table").checkFiles(files.describeFiles());
-      records =
+      return readRecords(
           files
               .selectRecords(KeyDefinition.fromOptions(keyNames, null), List.of(), zeroPadding)
-              .records();
-      records.validateRows(0);
+              .records());
     } catch (InputException e) {
       throw TextOptions.translateOptions(e);
     }
-    return HashShuffle.sortRecords(records, 0, 1)
-        .map(row ->
-            new String(row.getBinary(HashShuffle.KEY_INDEX), UTF_8)
-                + "="
-                + new String(row.getBinary(HashShuffle.VALUE_INDEX), UTF_8))
-        .collect();
+  }
+
+  static List<String> readRecords(SparkRecords records) throws IOException {
+    ChunkShuffle shuffle = ChunkShuffle.shuffleRecords(records.openReaders(), 0, 1);
+    shuffle.readInput(records);
+    List<String> pairs = new ArrayList<>();
+    for (byte[] chunk : shuffle.chunks().collectPartitions(new int[] {0})[0]) {
+      SpillRecord.readChunk(
+          chunk,
+          (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
+              pairs.add(
+                  new String(key, keyOffset, keyLength, UTF_8)
+                      + "="
+                      + new String(value, valueOffset, valueLength, UTF_8)));
+    }
+    return pairs;
   }
 }

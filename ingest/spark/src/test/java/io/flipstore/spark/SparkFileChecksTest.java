@@ -294,12 +294,9 @@ class SparkFileChecksTest {
             directory + "/venue_manifest");
 
     assertThat(
-            HashShuffle.sortRecords(
-                    input.selectRecords(KeyDefinition.ofColumn("key"), List.of(), null).records(),
-                    0,
-                    1)
-                .count())
-        .isEqualTo(1);
+            readRecords(
+                input.selectRecords(KeyDefinition.ofColumn("key"), List.of(), null).records()))
+        .hasSize(1);
   }
 
   @Test

@@ -148,7 +148,7 @@ class SparkInputTest {
         ColumnSelection.selectColumns(
                 header, KeyDefinition.ofColumn("id"), List.of(), LiveManifestLookup.NONE)
             .mapColumns(header);
-    assertThatThrownBy(() -> EncodedRows.selectRows(rows, mapping).validateRows(0))
+    assertThatThrownBy(() -> SelectedRecords.readRecords(EncodedRows.selectRows(rows, mapping)))
         .hasMessageContaining("orient='records'");
     assertThatThrownBy(() -> readJson(Map.of(), directory + "/a.json"))
         .hasMessageContaining("orient='records'");
@@ -312,13 +312,11 @@ class SparkInputTest {
 
     SparkInput input = new SparkInput(SESSION, "json", Map.of(), LiveManifestLookup.NONE, output);
     assertThat(
-            input
-                .selectRecords(KeyDefinition.ofColumn("value"), List.of(), null)
-                .records()
-                .validateRows(0)
-                .totals()
-                .getRawBytes())
-        .isEqualTo(1);
+            SelectedRecords.readRecords(
+                input.selectRecords(KeyDefinition.ofColumn("value"), List.of(), null).records()))
+        .singleElement()
+        .asString()
+        .matches(".=");
   }
 
   @Test

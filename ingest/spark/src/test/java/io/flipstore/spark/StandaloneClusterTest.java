@@ -160,8 +160,15 @@ class StandaloneClusterTest {
     Manifest manifest = readManifest("patched", readResult("patched"));
 
     assertThat(manifest.partitions()).allMatch(PartitionInfo::hasPatch);
+    assertThat(manifest.content().changes().addedCount()).isEqualTo(ScenarioJob.ROW_COUNT / 50);
     assertThat(manifest.getTransferBytes()).isLessThan(manifest.getSizeBytes() / 10);
     assertSameAsLocalBuild(manifest, List.of());
+  }
+
+  @Test
+  void dataFrameIsEvaluatedOnce() throws IOException {
+    assertThat(readManifest("random", readResult("random")).getRecordCount())
+        .isBetween(1L, ScenarioJob.ROW_COUNT - 1L);
   }
 
   @Test

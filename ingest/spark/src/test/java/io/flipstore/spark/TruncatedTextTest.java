@@ -62,15 +62,19 @@ class TruncatedTextTest {
   }
 
   private static void checkText(Path file) throws IOException {
-    new StreamedInput(
-            SparkListing.listInputs(SESSION, Map.of(), List.of(file.toString()))
-                .createStreamedFiles(),
-            new TextOptions(/* isCsv= */ true, Map.of("enforceSchema", "false"))
-                .createSettings(List.of(), KeyDefinition.ofColumn("key"), List.of()),
-            null,
-            LiveManifestLookup.NONE)
-        .createGroups()
-        .get(0)
-        .readRecords(new RecordTotals().createSink(0));
+    try (StreamedInput.GroupReader reader =
+        new StreamedInput(
+                SparkListing.listInputs(SESSION, Map.of(), List.of(file.toString()))
+                    .createStreamedFiles(),
+                new TextOptions(/* isCsv= */ true, Map.of("enforceSchema", "false"))
+                    .createSettings(List.of(), KeyDefinition.ofColumn("key"), List.of()),
+                null,
+                LiveManifestLookup.NONE)
+            .createGroups()
+            .get(0)
+            .openReader()) {
+      while (reader.readNextSplit(
+          (key, keyOffset, keyLength, value, valueOffset, valueLength, line) -> {})) {}
+    }
   }
 }

@@ -74,9 +74,8 @@ class PatchDownloadTest extends ServerFixture {
       assertThat(
               BaseBuild.findBase(
                       repository, full.table(), full.buildId(), base.buildId().toString(), null)
-                  .getFiles(1)
+                  .getFiles()
                   .openPartition(blobStore, 0)
-                  .orElseThrow()
                   .tryWritePatch(target, reader.getIndex(), patch))
           .isTrue();
       blobStore.put(

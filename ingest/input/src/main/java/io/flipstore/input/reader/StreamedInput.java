@@ -23,6 +23,7 @@ import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.text.BufferPool;
 import io.flipstore.input.text.TextSplit;
 import io.flipstore.input.text.TextSplitter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.charset.Charset;
@@ -92,6 +93,11 @@ public final class StreamedInput {
     return selection;
   }
 
+  /** Returns the total size of the files. */
+  public long getSizeBytes() {
+    return files.stream().mapToLong(InputFile::sizeBytes).sum();
+  }
+
   /** Assigns each file to one group. */
   public List<Group> createGroups() {
     List<Group> groups = new ArrayList<>();
@@ -135,6 +141,29 @@ public final class StreamedInput {
     }
   }
 
+  /** One pass over a group. It skips malformed rows, which its result reports. */
+  public static final class GroupReader implements Closeable {
+    private final FileSplitReader reader;
+
+    private GroupReader(FileSplitReader reader) {
+      this.reader = reader;
+    }
+
+    /** See {@link SplitReader#readNextSplit}. */
+    public boolean readNextSplit(RecordSink sink) throws IOException {
+      return reader.readNextSplit(sink);
+    }
+
+    public GroupResult getResult() {
+      return new GroupResult(reader);
+    }
+
+    @Override
+    public void close() throws IOException {
+      reader.close();
+    }
+  }
+
   /** Files that one thread reads, and all that it needs to know about the input. */
   public static final class Group implements Serializable {
     private static final long serialVersionUID = 1L;
@@ -161,17 +190,8 @@ public final class StreamedInput {
       requestedValues = input.settings.valueColumns();
     }
 
-    /** Passes all valid records to {@code sink}. */
-    public GroupResult readRecords(RecordSink sink) throws IOException {
-      try (FileSplitReader reader = createReader()) {
-        while (reader.readNextSplit(sink)) {}
-        return new GroupResult(reader);
-      }
-    }
-
-    /** Starts a pass that skips malformed rows, for a group that has been validated. */
-    public SplitReader openReader() {
-      return createReader();
+    public GroupReader openReader() {
+      return new GroupReader(createReader());
     }
 
     private FileSplitReader createReader() {

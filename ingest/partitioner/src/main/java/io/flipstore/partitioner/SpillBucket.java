@@ -1,4 +1,4 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;

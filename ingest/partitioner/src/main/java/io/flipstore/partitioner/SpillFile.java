@@ -1,4 +1,4 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;

@@ -1,4 +1,4 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * A distribution sort in bounded memory. Hashes are uniform, so buckets of equal width have equal
  * sizes and need no merge. A bucket that exceeds the memory is distributed again. Not thread-safe.
  */
-final class ExternalSorter {
+public final class ExternalSorter {
   private static final int REDISTRIBUTION_INDEX_BITS = 6;
 
   /** Redistribution nests up to 9 levels deep, but only one level has write buffers at a time. */
@@ -20,7 +20,7 @@ final class ExternalSorter {
   private final TemporaryDirectory directory;
   private final BucketSorter bucketSorter;
 
-  ExternalSorter(HashFunction hashFunction, long memoryBytes, TemporaryDirectory directory) {
+  public ExternalSorter(HashFunction hashFunction, long memoryBytes, TemporaryDirectory directory) {
     this.hashFunction = hashFunction;
     this.memoryBytes = Math.min(memoryBytes, BucketSorter.MAX_MEMORY_BYTES);
     this.directory = directory;
@@ -32,11 +32,11 @@ final class ExternalSorter {
    * closes the buckets that the range covers entirely. Repeats of a key may be omitted, but a key
    * with different values keeps at least two of them.
    */
-  void sortRange(BucketSet buckets, HashRange range, SpillRecord.Consumer consumer)
+  public void sortRange(BucketSet buckets, HashRange range, SpillRecord.Consumer consumer)
       throws IOException {
     int lastIndex = buckets.getIndex(range.maxHash());
     for (int index = buckets.getIndex(range.minHash()); index <= lastIndex; index++) {
-      Workers.checkInterrupt();
+      Interrupts.checkInterrupt();
       sortBucket(buckets.getBucket(index), buckets.getRange(index), range, consumer);
     }
   }

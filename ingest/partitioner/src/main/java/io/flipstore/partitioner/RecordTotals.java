@@ -1,11 +1,9 @@
-package io.flipstore.spark;
+package io.flipstore.partitioner;
 
-import io.flipstore.input.RecordSink;
-import io.flipstore.protocol.KeyHasher;
 import java.io.Serializable;
 
 /** The size of a set of records and an order-independent digest of its keys. Not thread-safe. */
-final class RecordTotals implements Serializable {
+public final class RecordTotals implements Serializable {
   private static final long serialVersionUID = 1L;
 
   private long recordCount;
@@ -18,28 +16,21 @@ final class RecordTotals implements Serializable {
     keyHashSum += keyHash;
   }
 
-  /** Returns a sink that adds its records to these totals. */
-  RecordSink createSink(long hashSeed) {
-    KeyHasher hasher = new KeyHasher(hashSeed);
-    return (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
-        addRecord(hasher.hashKey(key, keyOffset, keyLength), keyLength + valueLength);
-  }
-
-  void addTotals(RecordTotals other) {
+  public void addTotals(RecordTotals other) {
     recordCount += other.recordCount;
     rawBytes += other.rawBytes;
     keyHashSum += other.keyHashSum;
   }
 
-  long getRecordCount() {
+  public long getRecordCount() {
     return recordCount;
   }
 
-  long getRawBytes() {
+  public long getRawBytes() {
     return rawBytes;
   }
 
-  boolean hasSameKeys(RecordTotals other) {
+  public boolean hasSameKeys(RecordTotals other) {
     return recordCount == other.recordCount && keyHashSum == other.keyHashSum;
   }
 }

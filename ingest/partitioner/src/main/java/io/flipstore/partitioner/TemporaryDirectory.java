@@ -1,4 +1,4 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import io.flipstore.format.FileHandle;
 import java.io.Closeable;
@@ -12,7 +12,7 @@ import java.util.List;
  * Creates the temporary files of one build. Each is unlinked before it is written, so a killed
  * build leaves no data. Thread-safe.
  */
-final class TemporaryDirectory implements Closeable {
+public final class TemporaryDirectory implements Closeable {
   private final Path path;
   private final List<FileHandle> files = new ArrayList<>();
 
@@ -21,7 +21,7 @@ final class TemporaryDirectory implements Closeable {
 
   private boolean isShuttingDown;
 
-  TemporaryDirectory(Path path) throws IOException {
+  public TemporaryDirectory(Path path) throws IOException {
     this.path = path;
     try {
       FileHandle.createTemporary(Files.createDirectories(path)).close();
@@ -31,6 +31,10 @@ final class TemporaryDirectory implements Closeable {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
+  Path getPath() {
+    return path;
+  }
+
   /** The caller closes the file. */
   synchronized SpillFile createSpillFile() throws IOException {
     checkRunning();
@@ -38,7 +42,7 @@ final class TemporaryDirectory implements Closeable {
   }
 
   /** Returns a file that {@link #close} closes, unless the caller has done so. */
-  synchronized FileHandle createFile() throws IOException {
+  public synchronized FileHandle createFile() throws IOException {
     checkRunning();
     FileHandle file = FileHandle.createTemporary(path);
     files.add(file);

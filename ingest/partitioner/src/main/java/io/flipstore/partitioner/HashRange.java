@@ -1,30 +1,30 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionSpec;
 
 /** A non-empty range of unsigned hashes; both bounds are inclusive. */
-record HashRange(long minHash, long maxHash) {
-  static final HashRange ALL = new HashRange(0, -1);
+public record HashRange(long minHash, long maxHash) {
+  public static final HashRange ALL = new HashRange(0, -1);
 
-  static HashRange ofPartition(Manifest manifest, int partition) {
+  public static HashRange ofPartition(Manifest manifest, int partition) {
     PartitionSpec spec =
         new PartitionSpec(
             manifest.buildId(), manifest.hashSeed(), partition, manifest.getPartitionCount());
     return new HashRange(spec.getMinHash(), spec.getMaxHash());
   }
 
-  boolean contains(long hash) {
+  public boolean contains(long hash) {
     return Long.compareUnsigned(hash - minHash, maxHash - minHash) <= 0;
   }
 
   /** Returns the number of bits that hold any hash of the range minus {@code minHash}. */
-  int getBitWidth() {
+  public int getBitWidth() {
     return Long.SIZE - Long.numberOfLeadingZeros(maxHash - minHash);
   }
 
   /** Returns the part of this range within {@code other}, which must overlap it. */
-  HashRange intersectWith(HashRange other) {
+  public HashRange intersectWith(HashRange other) {
     return new HashRange(
         contains(other.minHash) ? other.minHash : minHash,
         contains(other.maxHash) ? other.maxHash : maxHash);

@@ -1,4 +1,4 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,7 +1,8 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.flipstore.input.RecordSink;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -15,15 +16,15 @@ import java.util.Arrays;
  * value length (25 bits), key length (15 bits), key, value
  * </pre>
  */
-final class SpillRecord {
-  static final int HEADER_BYTES = 5;
+public final class SpillRecord {
+  public static final int HEADER_BYTES = 5;
   private static final int VALUE_LENGTH_BITS = 25;
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
 
   /** Receives the record at {@code offset}; the array is valid only during the call. */
   @FunctionalInterface
-  interface Consumer {
+  public interface Consumer {
     void acceptRecord(byte[] data, int offset) throws IOException;
   }
 
@@ -35,20 +36,32 @@ final class SpillRecord {
     data[offset + Integer.BYTES] = (byte) (header >>> Integer.SIZE);
   }
 
-  static int getKeyLength(byte[] data, int offset) {
+  public static int getKeyLength(byte[] data, int offset) {
     return (int) INT.get(data, offset + 1) >>> (VALUE_LENGTH_BITS - Byte.SIZE);
   }
 
-  static int getValueLength(byte[] data, int offset) {
+  public static int getValueLength(byte[] data, int offset) {
     return (int) INT.get(data, offset) & ((1 << VALUE_LENGTH_BITS) - 1);
   }
 
   /** Returns the length of the whole record, including its header. */
-  static int getLength(byte[] data, int offset) {
+  public static int getLength(byte[] data, int offset) {
     return HEADER_BYTES + getKeyLength(data, offset) + getValueLength(data, offset);
   }
 
-  static long hashKey(HashFunction hashFunction, byte[] data, int offset) {
+  /** Passes each record of {@code chunk}, which has only whole records, to {@code sink}. */
+  public static void readChunk(byte[] chunk, RecordSink sink) throws IOException {
+    for (int offset = 0; offset < chunk.length; ) {
+      int keyStart = offset + HEADER_BYTES;
+      int keyLength = getKeyLength(chunk, offset);
+      int valueLength = getValueLength(chunk, offset);
+      sink.acceptRecord(
+          chunk, keyStart, keyLength, chunk, keyStart + keyLength, valueLength, /* line= */ 0);
+      offset = keyStart + keyLength + valueLength;
+    }
+  }
+
+  public static long hashKey(HashFunction hashFunction, byte[] data, int offset) {
     return hashFunction.hashKey(data, offset + HEADER_BYTES, getKeyLength(data, offset));
   }
 

@@ -1,29 +1,38 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Divides a hash range among {@link SpillBucket}s of equal width. Thread-safe. */
-final class BucketSet implements Closeable {
+public final class BucketSet implements ChunkSink, Closeable {
   private final HashRange range;
   private final int shift;
   private final SpillBucket[] buckets;
 
   /** Creates at most {@code 2^indexBits} buckets; {@code indexBits} must be positive. */
-  BucketSet(HashRange range, int indexBits, TemporaryDirectory directory) {
+  public BucketSet(HashRange range, int indexBits, TemporaryDirectory directory) {
     this.range = range;
     shift = Math.max(0, range.getBitWidth() - indexBits);
     buckets = new SpillBucket[getIndex(range.maxHash()) + 1];
-    Arrays.setAll(buckets, _ -> new SpillBucket(directory));
+    Arrays.setAll(buckets, index -> new SpillBucket(directory));
   }
 
-  int getBucketCount() {
+  @Override
+  public int getBucketCount() {
     return buckets.length;
   }
 
-  int getIndex(long hash) {
+  @Override
+  public int getIndex(long hash) {
     return (int) ((hash - range.minHash()) >>> shift);
+  }
+
+  @Override
+  public void appendChunk(int index, ByteBuffer chunk, int recordCount, boolean mayRetain)
+      throws IOException {
+    buckets[index].appendChunk(chunk, recordCount, mayRetain);
   }
 
   SpillBucket getBucket(int index) {
@@ -35,12 +44,12 @@ final class BucketSet implements Closeable {
     return range.intersectWith(new HashRange(minHash, minHash + (1L << shift) - 1));
   }
 
-  long getRecordCount() {
+  public long getRecordCount() {
     return Arrays.stream(buckets).mapToLong(SpillBucket::getRecordCount).sum();
   }
 
   /** Returns the total length of keys and values. */
-  long getRawBytes() {
+  public long getRawBytes() {
     return Arrays.stream(buckets).mapToLong(SpillBucket::getSizeBytes).sum()
         - getRecordCount() * SpillRecord.HEADER_BYTES;
   }

@@ -1,24 +1,26 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
+import io.flipstore.input.RecordSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * One thread's write buffers (chunks), one for each bucket of a {@link BucketSet}.
+ * One thread's write buffers (chunks), one for each bucket of a {@link ChunkSink}.
  *
  * <p>Appending to a chunk is nearly always a cache miss. So records are first collected in a batch
  * that fits the L1 cache, and the misses of a whole batch overlap.
  */
-final class BucketWriter {
+public final class BucketWriter implements RecordSink {
   private static final int BATCH_BYTES = 8 * 1024;
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
   private static final int GROWTH_FACTOR = 16;
   private static final byte[] EMPTY_CHUNK = new byte[0];
 
-  private final BucketSet buckets;
+  private final ChunkSink buckets;
   private final HashFunction hashFunction;
+  private final RecordTotals totals = new RecordTotals();
   private final int chunkBytes;
   private final byte[][] chunks;
   private final int[] lengths;
@@ -32,18 +34,32 @@ final class BucketWriter {
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private int prefetchedByteSum;
 
-  BucketWriter(BucketSet buckets, HashFunction hashFunction, long memoryBytes) {
+  public BucketWriter(ChunkSink buckets, HashFunction hashFunction, long memoryBytes) {
     this.buckets = buckets;
     this.hashFunction = hashFunction;
     int bucketCount = buckets.getBucketCount();
-    chunkBytes = Math.clamp(memoryBytes / bucketCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    chunkBytes =
+        (int) Math.max(MIN_CHUNK_BYTES, Math.min(memoryBytes / bucketCount, MAX_CHUNK_BYTES));
     chunks = new byte[bucketCount][];
     Arrays.fill(chunks, EMPTY_CHUNK);
     lengths = new int[bucketCount];
     recordCounts = new int[bucketCount];
   }
 
-  void addRecord(
+  @Override
+  public void acceptRecord(
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] value,
+      int valueOffset,
+      int valueLength,
+      long line)
+      throws IOException {
+    addRecord(key, keyOffset, keyLength, value, valueOffset, valueLength);
+  }
+
+  public void addRecord(
       byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength)
       throws IOException {
     int length = SpillRecord.HEADER_BYTES + keyLength + valueLength;
@@ -69,7 +85,7 @@ final class BucketWriter {
   }
 
   /** Transfers the buffered records to the buckets. */
-  void finish() throws IOException {
+  public void finish() throws IOException {
     flushBatch();
     for (int index = 0; index < chunks.length; index++) {
       flushChunk(index, true);
@@ -77,8 +93,15 @@ final class BucketWriter {
     }
   }
 
+  /** Returns the totals of the records of {@link #addRecord}, once {@link #finish} has run. */
+  public RecordTotals getTotals() {
+    return totals;
+  }
+
   private int findBucket(byte[] data, int offset) {
-    return buckets.getIndex(SpillRecord.hashKey(hashFunction, data, offset));
+    long hash = SpillRecord.hashKey(hashFunction, data, offset);
+    totals.addRecord(hash, SpillRecord.getLength(data, offset) - SpillRecord.HEADER_BYTES);
+    return buckets.getIndex(hash);
   }
 
   private void flushBatch() throws IOException {
@@ -106,7 +129,7 @@ final class BucketWriter {
   private void appendRecord(int index, byte[] data, int offset, int length) throws IOException {
     if (lengths[index] + length > chunks[index].length) {
       if (length > chunkBytes) {
-        buckets.getBucket(index).appendChunk(ByteBuffer.wrap(data, offset, length), 1, false);
+        buckets.appendChunk(index, ByteBuffer.wrap(data, offset, length), 1, false);
         return;
       }
       reserveSpace(index, length);
@@ -124,7 +147,7 @@ final class BucketWriter {
     int requiredBytes = lengths[index] + recordLength;
     if (requiredBytes > chunks[index].length) {
       int grownBytes =
-          Math.clamp((long) chunks[index].length * GROWTH_FACTOR, MIN_CHUNK_BYTES, chunkBytes);
+          Math.max(MIN_CHUNK_BYTES, Math.min(chunks[index].length * GROWTH_FACTOR, chunkBytes));
       chunks[index] = Arrays.copyOf(chunks[index], Math.max(requiredBytes, grownBytes));
     }
   }
@@ -132,7 +155,7 @@ final class BucketWriter {
   private void flushChunk(int index, boolean isLast) throws IOException {
     if (recordCounts[index] > 0) {
       ByteBuffer chunk = ByteBuffer.wrap(chunks[index], 0, lengths[index]);
-      buckets.getBucket(index).appendChunk(chunk, recordCounts[index], isLast);
+      buckets.appendChunk(index, chunk, recordCounts[index], isLast);
       lengths[index] = 0;
       recordCounts[index] = 0;
     }

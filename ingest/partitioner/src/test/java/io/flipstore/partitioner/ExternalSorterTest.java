@@ -1,10 +1,11 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,12 +46,12 @@ class ExternalSorterTest {
         (data, offset) -> {
           int key = ByteBuffer.wrap(data).getInt(offset + SpillRecord.HEADER_BYTES);
           Row row = new Row(SpillRecord.hashKey(hashFunction, data, offset), key);
-          if (actual.isEmpty() || !actual.getLast().equals(row)) {
+          if (actual.isEmpty() || !actual.get(actual.size() - 1).equals(row)) {
             actual.add(row);
           }
         };
 
-    try (var directory = new TemporaryDirectory(BuildSettings.DEFAULTS.temporaryDirectory());
+    try (var directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
         BucketSet buckets = new BucketSet(HashRange.ALL, 2, directory)) {
       BucketWriter writer = new BucketWriter(buckets, hashFunction, 4096);
       for (int key : random.ints(recordCount, 0, 5000).toArray()) {

@@ -1,4 +1,4 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;

@@ -1,7 +1,7 @@
-package io.flipstore.builder;
+package io.flipstore.partitioner;
 
 /** The key hash that orders the sort. */
 @FunctionalInterface
-interface HashFunction {
+public interface HashFunction {
   long hashKey(byte[] key, int offset, int length);
 }

@@ -24,6 +24,7 @@
     <module>core/admin-api</module>
     <module>ingest/input</module>
     <module>ingest/partitioner</module>
+    <module>ingest/lakehouse</module>
     <module>ingest/builder</module>
     <module>ingest/spark</module>
     <module>services/server</module>

@@ -52,6 +52,16 @@
       </includes>
     </dependencySet>
     <dependencySet>
+      <outputDirectory>lib/lakehouse</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.delta:*</include>
+        <include>org.apache.iceberg:*</include>
+        <include>org.roaringbitmap:*</include>
+        <include>com.fasterxml.jackson.datatype:jackson-datatype-jdk8</include>
+      </includes>
+    </dependencySet>
+    <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <useTransitiveFiltering>true</useTransitiveFiltering>
@@ -59,6 +69,10 @@
         <exclude>io.flipstore:flipstore-client</exclude>
         <exclude>io.flipstore:flipstore-protocol</exclude>
         <exclude>org.bouncycastle:*</exclude>
+        <exclude>io.delta:*</exclude>
+        <exclude>org.apache.iceberg:*</exclude>
+        <exclude>org.roaringbitmap:*</exclude>
+        <exclude>com.fasterxml.jackson.datatype:jackson-datatype-jdk8</exclude>
         <exclude>org.jspecify:jspecify</exclude>
       </excludes>
     </dependencySet>

@@ -90,7 +90,11 @@ enum TableFormat {
                   + name
                   + " marks "
                   + format.description
-                  + ", whose data files may hold uncommitted or deleted rows. Export the table, or build it on Spark with that format's data source");
+                  + ", whose data files may hold uncommitted or deleted rows. "
+                  + (format == DELTA_LAKE || format == ICEBERG
+                      ? "Pass the table's own directory as the only input of 'flipstore build' or 'push'"
+                      : "Export the table")
+                  + ", or build it on Spark with that format's data source");
         }
       }
     }

@@ -35,7 +35,7 @@ public final class BuildOptions {
       index = "1..*",
       arity = "1..*",
       paramLabel = "INPUT",
-      description = "Files, directories or s3:// prefixes.")
+      description = "Files, directories or s3:// prefixes, or one Delta Lake or Iceberg table.")
   private List<String> inputs;
 
   @Mixin private InputOptions inputOptions;

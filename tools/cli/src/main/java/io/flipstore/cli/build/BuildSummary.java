@@ -1,11 +1,13 @@
 package io.flipstore.cli.build;
 
+import io.flipstore.format.InputSnapshot;
 import io.flipstore.format.Manifest;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.PrintableText;
 import io.flipstore.runtime.ByteSize;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of {@code build}.
@@ -20,7 +22,8 @@ public record BuildSummary(
     long savedBytes,
     int partitionCount,
     String keyColumn,
-    List<String> valueColumns) {
+    List<String> valueColumns,
+    @Nullable InputSnapshot inputSnapshot) {
 
   public static BuildSummary of(Manifest manifest) {
     return new BuildSummary(
@@ -31,14 +34,15 @@ public record BuildSummary(
         manifest.getSavedBytes(),
         manifest.getPartitionCount(),
         manifest.keyColumn(),
-        manifest.valueColumns());
+        manifest.valueColumns(),
+        manifest.statistics().snapshot());
   }
 
   /** Names the columns, so that a wrong default is noticed. */
   public String formatText() {
     return String.format(
         Locale.ROOT,
-        "Built %s: build_id %s (records: %,d; size: %s; %spartitions: %d; key: %s; value: %s)",
+        "Built %s: build_id %s (records: %,d; size: %s; %spartitions: %d; key: %s; value: %s)%s",
         table,
         buildId,
         recordCount,
@@ -46,7 +50,10 @@ public record BuildSummary(
         savedBytes == 0 ? "" : "patches save " + formatSavings(savedBytes, sizeBytes) + "; ",
         partitionCount,
         PrintableText.escapeControls(keyColumn),
-        PrintableText.escapeControls(String.join(", ", valueColumns)));
+        PrintableText.escapeControls(String.join(", ", valueColumns)),
+        inputSnapshot == null
+            ? ""
+            : " from " + PrintableText.escapeControls(inputSnapshot.formatText()));
   }
 
   /** Returns a text such as "9.4 GB (94%)". */

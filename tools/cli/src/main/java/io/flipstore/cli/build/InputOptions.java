@@ -10,12 +10,16 @@ import io.flipstore.input.RecordSource;
 import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.reader.FileSource;
 import io.flipstore.input.row.LiveManifestLookup;
+import io.flipstore.lakehouse.LakehouseInputs;
+import io.flipstore.lakehouse.SnapshotSelection;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -107,11 +111,34 @@ public final class InputOptions {
           "keep or remove the trailing zero bytes in fastparquet's fixed-length binary columns. Default: refuse such a value.")
   private @Nullable ZeroPadding zeroPadding;
 
+  @Option(
+      names = "--snapshot",
+      paramLabel = "ID",
+      description =
+          "A Delta Lake version, or an Iceberg snapshot id, branch or tag. Default: the current one.")
+  private @Nullable String snapshot;
+
+  @Option(
+      names = "--newest-metadata",
+      description =
+          "Read the directory of an Iceberg table by its highest metadata file, which its catalog may not have committed. Default: require that file as the input.")
+  private boolean usesNewestMetadata;
+
   /** Lists {@code inputs} and reads the first header. The caller closes the source. */
   public RecordSource openSource(
       List<String> inputs, BlobStoreSettings storeSettings, LiveManifestLookup liveManifest)
       throws IOException {
-    return FileSource.open(inputs, createSettings(), storeSettings, liveManifest);
+    InputSettings settings = createSettings();
+    Optional<RecordSource> table =
+        LakehouseInputs.openTable(
+            inputs,
+            new SnapshotSelection(snapshot, usesNewestMetadata),
+            settings,
+            bucket -> BlobStore.open(storeSettings.withBucketRoot(bucket)),
+            liveManifest);
+    return table.isPresent()
+        ? table.get()
+        : FileSource.open(inputs, settings, storeSettings, liveManifest);
   }
 
   private InputSettings createSettings() {

@@ -1,6 +1,7 @@
 package io.flipstore.cli.build;
 
 import io.flipstore.builder.BuildInspector.PartitionStatistics;
+import io.flipstore.format.InputSnapshot;
 import io.flipstore.format.Manifest;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.PrintableText;
@@ -19,6 +20,7 @@ record Inspection(
     String hashSeed,
     String keyColumn,
     List<String> valueColumns,
+    @Nullable InputSnapshot inputSnapshot,
     long recordCount,
     long rawBytes,
     long sizeBytes,
@@ -40,6 +42,7 @@ record Inspection(
         Long.toString(manifest.hashSeed()), // Text, because many JSON parsers round 64-bit numbers.
         manifest.keyColumn(),
         manifest.valueColumns(),
+        manifest.statistics().snapshot(),
         manifest.getRecordCount(),
         manifest.getRawBytes(),
         manifest.getSizeBytes(),
@@ -57,7 +60,7 @@ record Inspection(
         Locale.ROOT,
         """
         Build         %s of %s, format %d
-        Created       %s
+        Created       %s%s
         Hash seed     %s
         Key column    %s
         Value columns %s
@@ -72,6 +75,9 @@ record Inspection(
         table,
         formatVersion,
         createdAt,
+        inputSnapshot == null
+            ? ""
+            : ", from " + PrintableText.escapeControls(inputSnapshot.formatText()),
         hashSeed,
         PrintableText.escapeControls(keyColumn),
         PrintableText.escapeControls(String.join(", ", valueColumns)),

@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param datagramServerCount servers to which the client sends datagrams
  * @param fallbackServerCount servers that accept datagrams, but that the client reaches only over
  *     TCP
+ * @param cacheHitCount lookups that the cache of hot keys answered, joined ones included
  */
 public record ClientMetrics(
     long lookupCount,
@@ -34,4 +35,5 @@ public record ClientMetrics(
     Duration hedgeDelay,
     long retransmissionCount,
     int datagramServerCount,
-    int fallbackServerCount) {}
+    int fallbackServerCount,
+    long cacheHitCount) {}

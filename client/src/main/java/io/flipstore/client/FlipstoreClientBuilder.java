@@ -124,6 +124,14 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.transport", transport);
   }
 
+  /**
+   * Sets how many answers of hot keys each I/O thread keeps, for up to a second. An answer counts
+   * once for each started KiB. The default is 1,024; 0 sends every lookup to a server.
+   */
+  public FlipstoreClientBuilder cacheSize(int answerCount) {
+    return setOverride("client.cache_size", answerCount);
+  }
+
   /** Sets the receiver of the latency and results of every call. */
   public FlipstoreClientBuilder lookupListener(LookupListener listener) {
     lookupListener = Objects.requireNonNull(listener, "listener");

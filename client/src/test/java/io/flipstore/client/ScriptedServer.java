@@ -7,6 +7,7 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ViewLog;
 import io.flipstore.protocol.routing.ViewPosition;
+import io.flipstore.protocol.wire.AnswerDetails;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -26,6 +27,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +62,20 @@ final class ScriptedServer {
       } else {
         sendValue((key + "@" + version).getBytes(UTF_8));
       }
+    }
+
+    /** Answers as a server of this release does. */
+    void sendAnswerWithLease(Duration lease) {
+      boolean isAbsent = key.startsWith("absent");
+      byte[] value = isAbsent ? new byte[0] : (key + "@" + version).getBytes(UTF_8);
+      peer.sendFrame(out -> {
+        Frames.writeHeader(
+            out,
+            isAbsent ? FrameType.DETAILED_ABSENT : FrameType.DETAILED_VALUE,
+            requestId,
+            AnswerDetails.BYTES + value.length);
+        out.writeLong(AnswerDetails.encodeDetails(lease.toNanos(), 2000, 3000)).writeBytes(value);
+      });
     }
 
     void sendAnswerAfter(long delayMillis) {

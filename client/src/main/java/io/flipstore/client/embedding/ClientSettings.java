@@ -24,7 +24,8 @@ public record ClientSettings(
     int ioThreads,
     int maxPendingLookups,
     boolean isWarmUpEnabled,
-    ClientTransport transport) {
+    ClientTransport transport,
+    int cacheSize) {
 
   /**
    * Parses the settings of docs/reference/client.md, given as nested maps or by dotted names.

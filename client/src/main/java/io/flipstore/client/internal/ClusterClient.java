@@ -235,7 +235,8 @@ public final class ClusterClient implements EmbeddedClient {
         Duration.ofNanos(workers.get(0).getHedgeDelayNanos()),
         state.transport.retransmissionCount.sum(),
         listWorkers().stream().mapToInt(IoWorker::getDatagramServerCount).min().orElseThrow(),
-        listWorkers().stream().mapToInt(IoWorker::getFallbackServerCount).max().orElseThrow());
+        listWorkers().stream().mapToInt(IoWorker::getFallbackServerCount).max().orElseThrow(),
+        state.counters.cacheHitCount.sum());
   }
 
   @Override

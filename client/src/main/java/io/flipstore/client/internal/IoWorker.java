@@ -12,6 +12,7 @@ import io.flipstore.client.internal.routing.RoutingSubscription;
 import io.flipstore.client.internal.routing.Startup;
 import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.transport.Connection;
+import io.flipstore.client.internal.transport.ConnectionFailure;
 import io.flipstore.client.internal.transport.ConnectionListener;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
@@ -310,6 +311,10 @@ final class IoWorker implements ConnectionListener {
       try {
         long nowNanos = System.nanoTime();
         subscription.removeSource(endpoint);
+        ConnectionFailure failure = endpoint.getLastFailure();
+        if (failure != null && failure.isTokenRefused()) {
+          dispatcher.removeCachedAnswers();
+        }
         for (LookupFrame frame : unansweredFrames) {
           dispatcher.repeatLookup(frame, nowNanos);
         }
@@ -610,6 +615,7 @@ final class IoWorker implements ConnectionListener {
     if (dispatcher.isAwaitingRouting()) {
       dispatcher.cancelAbandonedRequests();
     }
+    dispatcher.removeExpiredAnswers(nowNanos);
     reports.sendReportIfDue(state.counters.lookupCount.sum(), nowNanos);
     connectionCount = pool.maintainConnections(nowNanos);
     datagramServerCount = pool.datagramServerCount;

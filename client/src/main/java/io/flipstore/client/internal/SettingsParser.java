@@ -89,7 +89,8 @@ public final class SettingsParser {
             readNumber("io_threads", Integer.class, 1, 1, 256),
             readNumber("max_pending_lookups", Integer.class, 65_536, 1, 1 << 30),
             readClientValue("warm_up", Boolean.class, true),
-            readClientValue("transport", ClientTransport.class, ClientTransport.AUTO));
+            readClientValue("transport", ClientTransport.class, ClientTransport.AUTO),
+            readNumber("cache_size", Integer.class, 1024, 0, 1 << 20));
     tree.checkNames("client", clientKeys);
     Map<?, ?> tls = tree.getMapping("tls");
     for (Object key : tls.keySet()) {

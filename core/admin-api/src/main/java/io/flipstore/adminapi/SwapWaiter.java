@@ -6,6 +6,7 @@ import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.protocol.wire.AnswerDetails;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -97,6 +98,14 @@ public final class SwapWaiter {
       LeaderConnection.sleepBeforeRetry(
           Duration.ofMillis(Math.clamp(elapsedMillis / 20, MIN_POLL_MILLIS, MAX_POLL_MILLIS)));
     }
+  }
+
+  /**
+   * Waits until no client repeats an answer that a server gave before this call. A command that has
+   * seen all servers stop serving some data calls it before it reports that data as gone.
+   */
+  public static void waitForClientCaches() {
+    LeaderConnection.sleepBeforeRetry(Duration.ofNanos(AnswerDetails.MAX_REUSE_NANOS));
   }
 
   private boolean checkDecided(PublishResult result) {

@@ -27,6 +27,8 @@ record GatewayMetrics(PrometheusRegistry registry, EmbeddedClient client) {
                             entry -> Labels.of("table", entry.getKey()), Map.Entry::getValue))));
     addCounter("lookups", "Keys looked up", ClientMetrics::lookupCount);
     addCounter("lookup_errors", "Lookups that failed", ClientMetrics::errorCount);
+    addCounter(
+        "cache_hits", "Lookups that the cache of hot keys answered", ClientMetrics::cacheHitCount);
     addCounter("hedges", "Extra requests for unanswered lookups", ClientMetrics::hedgeCount);
     addCounter("retries", "Requests repeated after an error or a flip", ClientMetrics::retryCount);
     addCounter(

@@ -63,7 +63,7 @@ class ModuleDependencyTest {
   @Test
   void clientPackagesImportOnlyEarlierOnes() throws Exception {
     List<String> packages =
-        List.of("support", "datagram", "transport", "routing", "balancing", "retry");
+        List.of("support", "datagram", "transport", "routing", "balancing", "cache", "retry");
     Pattern internalImport =
         Pattern.compile("import (?:static )?io[.]flipstore[.]client[.]internal[.](\\w+)");
     for (String name : packages) {

@@ -7,7 +7,9 @@ import io.flipstore.promisecheck.check.Checker;
 import io.flipstore.promisecheck.check.Violation;
 import io.flipstore.promisecheck.cluster.Cluster;
 import io.flipstore.promisecheck.cluster.Installation;
+import io.flipstore.promisecheck.cluster.Node;
 import io.flipstore.promisecheck.cluster.Operator;
+import io.flipstore.promisecheck.cluster.Role;
 import io.flipstore.promisecheck.history.Event.Read;
 import io.flipstore.promisecheck.history.History;
 import io.flipstore.promisecheck.load.Callers;
@@ -66,8 +68,14 @@ public final class ScenarioProcess {
     if (scenario.getOptions().confinesGateways()) {
       cluster.confineGateways();
     }
+    boolean hasHotKeys = scenario.getOptions().hasHotKeys();
+    if (!hasHotKeys) {
+      cluster.getNodes(Cluster.ALL_NODES).stream()
+          .filter(node -> node.getRole() == Role.GATEWAY)
+          .forEach(Node::disableClientCache);
+    }
     Operator operator = new Operator(cluster, history);
-    Callers callers = new Callers(cluster, history);
+    Callers callers = new Callers(cluster, history, hasHotKeys);
     Load load = new Load(callers, history);
     recordFailure(() -> {
       if (!scenario.getOptions().startsStopped()) {

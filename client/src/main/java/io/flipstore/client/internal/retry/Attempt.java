@@ -5,6 +5,7 @@ import io.flipstore.client.internal.routing.WarmUp;
 import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.protocol.wire.AnswerDetails;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
@@ -45,6 +46,9 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
 
   /** Whether its lookup has moved to another lane, and so no longer counts it as in flight. */
   boolean isSuperseded;
+
+  /** The {@link AnswerDetails} of its answer. */
+  long answerDetails = AnswerDetails.NONE;
 
   private int requestId;
 
@@ -117,6 +121,11 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
   }
 
   @Override
+  public void recordAnswerDetails(long details) {
+    answerDetails = details;
+  }
+
+  @Override
   public void writeFrame(ByteBuf out, int requestId) {
     this.requestId = requestId;
     if (isWarmUp()) {
@@ -136,8 +145,13 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
         lane);
     long callerId = request.getCaller().id();
     int cachedCount = previous == null ? request.cachedCount : 0;
-    if ((callerId != 0 || cachedCount > 0) && endpoint.acceptsLookupFlags()) {
-      Frames.addLookupOrigin(out, frameIndex, callerId, cachedCount);
+    if (endpoint.acceptsLookupFlags()) {
+      if (callerId != 0 || cachedCount > 0) {
+        Frames.addLookupOrigin(out, frameIndex, callerId, cachedCount);
+      }
+      if (lane != Lane.LARGE_VALUE) {
+        Frames.requestAnswerDetails(out, frameIndex);
+      }
     }
   }
 }

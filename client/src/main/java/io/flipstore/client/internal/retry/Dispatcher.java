@@ -12,6 +12,7 @@ import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -55,6 +56,7 @@ public final class Dispatcher implements Router {
   private final RoutingView routing;
   private final LookupSender sender;
   private final RetryPolicy retries;
+  private final CacheStage cache;
   private final AtomicInteger pendingKeyCount;
   private final long rerouteDelayNanos;
   private final DeadlineQueue deadlines;
@@ -80,6 +82,7 @@ public final class Dispatcher implements Router {
     routing = new RoutingView(pool, state);
     sender = new LookupSender(pool, this);
     retries = new RetryPolicy(pool, sender, this, counters, nowNanos);
+    cache = new CacheStage(pool.settings.cacheSize(), this, sender, counters);
     rerouteDelayNanos = pool.settings.failoverDelay().toNanos();
     deadlines = new DeadlineQueue(pool.settings.timeout().toNanos());
   }
@@ -119,7 +122,12 @@ public final class Dispatcher implements Router {
     Attempt attempt = (Attempt) frame;
     boolean isFirst = !attempt.lookup.isDone;
     if (isFirst) {
-      completeLookup(attempt, value, nowNanos);
+      if (attempt.endpoint.isCrossZone) {
+        counters.crossZoneAnswerCount.increment();
+      }
+      cache.storeAnswer(attempt, value);
+      completeLookup(attempt.lookup, value, nowNanos);
+      cache.resumeJoinedLookups(attempt.lookup, nowNanos);
     }
     retries.endAttempt(
         attempt, isFirst ? Attempt.Outcome.FIRST_ANSWER : Attempt.Outcome.LATE_ANSWER, nowNanos);
@@ -161,6 +169,15 @@ public final class Dispatcher implements Router {
         .forEach(this::cancelRequest);
   }
 
+  public void removeExpiredAnswers(long nowNanos) {
+    cache.removeExpiredAnswers(nowNanos);
+  }
+
+  /** Empties the cache, whose answers a revoked token must not outlast. */
+  public void removeCachedAnswers() {
+    cache.removeAllAnswers();
+  }
+
   private void awaitRouting(Request<?> request) {
     requestsAwaitingRouting.add(request);
     if (request.observer != null) {
@@ -182,12 +199,8 @@ public final class Dispatcher implements Router {
     request.pendingKeyCount = 0;
   }
 
-  private void completeLookup(Attempt attempt, byte @Nullable [] value, long nowNanos) {
-    KeyLookup lookup = attempt.lookup;
+  void completeLookup(KeyLookup lookup, byte @Nullable [] value, long nowNanos) {
     lookup.markDone();
-    if (attempt.endpoint.isCrossZone) {
-      counters.crossZoneAnswerCount.increment();
-    }
     Request<?> request = lookup.request;
     request.valueBytes += value == null ? 0 : value.length;
     Objects.requireNonNull(request.valueLengths).recordLength(value == null ? 0 : value.length);
@@ -257,7 +270,9 @@ public final class Dispatcher implements Router {
     return earliest == null
         ? transportNanos
         : Math.min(
-            Math.min(transportNanos, earliest.getRemainingNanos(nowNanos)),
+            Math.min(
+                Math.min(transportNanos, cache.getNanosToNextTimer(nowNanos)),
+                earliest.getRemainingNanos(nowNanos)),
             Math.min(
                 lookupsAwaitingServers.getRemainingNanos(rerouteDelayNanos, nowNanos),
                 Math.min(
@@ -265,6 +280,7 @@ public final class Dispatcher implements Router {
   }
 
   public void expireTimers(long nowNanos) {
+    cache.expireTimers(nowNanos);
     Request<?> request;
     while ((request = deadlines.peekEarliest()) != null
         && request.getRemainingNanos(nowNanos) <= 0) {
@@ -352,17 +368,23 @@ public final class Dispatcher implements Router {
     pool.hasTableOfLongValues |= hasLongValues;
     KeyLookup[] lookups = new KeyLookup[request.keys.length];
     for (int index = 0; index < lookups.length; index++) {
-      int partition = table.computePartition(version, request.keys[index]);
+      long keyHash = table.hashKey(version, request.keys[index]);
+      int partition = KeyHasher.getPartition(keyHash, version.partitionCount());
       lookups[index] =
           new KeyLookup(
-              request, index, version.version(), table.getQualifiedBuildId(version), partition);
+              request,
+              index,
+              version.version(),
+              table.getQualifiedBuildId(version),
+              keyHash,
+              partition);
       lookups[index].needsConnection |= hasLongValues;
     }
     request.lookups = lookups;
     request.versionRule = table.versionRule;
     request.unansweredCount = lookups.length;
     request.valueBytes = 0;
-    sender.startLookups(request, table, nowNanos);
+    cache.startLookups(request, table, nowNanos);
   }
 
   @Override

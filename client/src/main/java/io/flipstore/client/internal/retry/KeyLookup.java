@@ -1,6 +1,7 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.internal.balancing.ReplicaSelector;
+import io.flipstore.client.internal.cache.CacheEntry;
 import io.flipstore.client.internal.datagram.DatagramTransport;
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
@@ -15,7 +16,17 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   final int keyIndex;
   final long version;
   final long buildId;
+  final long keyHash;
   final int partition;
+
+  /** Its index in {@link Request#lookups}, which omits the keys that the cache has answered. */
+  int lookupIndex;
+
+  /** Null unless its key is hot. */
+  @Nullable CacheEntry<KeyLookup> cacheEntry;
+
+  /** Whether it waits for another call's lookup to fill {@link #cacheEntry}. */
+  boolean isJoined;
 
   Lane lane;
 
@@ -44,12 +55,15 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   /** Whether a server refused the version because its routing is older than the client's. */
   boolean isServerBehind;
 
-  KeyLookup(Request<?> request, int keyIndex, long version, long buildId, int partition) {
+  KeyLookup(
+      Request<?> request, int keyIndex, long version, long buildId, long keyHash, int partition) {
     this.request = request;
     this.keyIndex = keyIndex;
     this.version = version;
     this.buildId = buildId;
+    this.keyHash = keyHash;
     this.partition = partition;
+    lookupIndex = keyIndex;
     lane = request.getLane();
     needsConnection = request.keys[keyIndex].length > DatagramTransport.MAX_KEY_BYTES;
   }

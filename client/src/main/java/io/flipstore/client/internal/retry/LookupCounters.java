@@ -10,9 +10,10 @@ public final class LookupCounters {
   public final LongAdder hedgeCount = new LongAdder();
   public final LongAdder retryCount = new LongAdder();
   public final LongAdder crossZoneAnswerCount = new LongAdder();
+  public final LongAdder cacheHitCount = new LongAdder();
 
   public void resetCounts() {
-    Stream.of(lookupCount, errorCount, hedgeCount, retryCount, crossZoneAnswerCount)
+    Stream.of(lookupCount, errorCount, hedgeCount, retryCount, crossZoneAnswerCount, cacheHitCount)
         .forEach(LongAdder::reset);
   }
 }

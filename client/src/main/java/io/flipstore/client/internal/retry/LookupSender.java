@@ -178,7 +178,7 @@ final class LookupSender {
         (first = nextSlices.pollExpired(SLICE_INTERVAL_NANOS, nowNanos)) != null; ) {
       TableView table = router.findTableOrReroute(first, nowNanos);
       if (table != null) {
-        routeSlice(first.request.lookups, first.keyIndex, table, nowNanos);
+        routeSlice(first.request.lookups, first.lookupIndex, table, nowNanos);
       }
     }
     for (Attempt oldest;

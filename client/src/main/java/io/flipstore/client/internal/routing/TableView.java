@@ -45,12 +45,12 @@ public final class TableView {
     return versionRule.selectVersionFrom(routing, Math.max(activeVersion, minVersion));
   }
 
-  public int computePartition(VersionRouting version, byte[] key) {
+  public long hashKey(VersionRouting version, byte[] key) {
     if (hasher == null || hashSeed != version.hashSeed()) {
       hashSeed = version.hashSeed();
       hasher = new KeyHasher(hashSeed);
     }
-    return KeyHasher.getPartition(hasher.hashKey(key), version.partitionCount());
+    return hasher.hashKey(key);
   }
 
   public long getQualifiedBuildId(VersionRouting version) {

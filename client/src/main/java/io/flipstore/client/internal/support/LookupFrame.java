@@ -17,4 +17,7 @@ public interface LookupFrame {
   long getRemainingNanos(long nowNanos);
 
   void writeFrame(ByteBuf out, int requestId);
+
+  /** Receives the {@link io.flipstore.protocol.wire.AnswerDetails} ahead of their answer. */
+  default void recordAnswerDetails(long details) {}
 }

@@ -3,6 +3,7 @@ package io.flipstore.client.internal.transport;
 import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.netty.buffer.ByteBuf;
@@ -21,11 +22,22 @@ final class ReplyFrames {
       ByteBuf in,
       int frameIndex,
       long nowNanos) {
-    switch (Frames.getType(in, frameIndex)) {
-      case VALUE -> {
-        byte[] value = new byte[in.getInt(frameIndex) - Frames.HEADER_BYTES];
-        in.getBytes(frameIndex + Frames.HEADER_BYTES, value);
-        listener.onAnswer(frame, value, nowNanos);
+    FrameType type = Frames.getType(in, frameIndex);
+    switch (type) {
+      case VALUE ->
+          listener.onAnswer(frame, copyValue(in, frameIndex, Frames.HEADER_BYTES), nowNanos);
+      case DETAILED_VALUE, DETAILED_ABSENT -> {
+        if (in.getInt(frameIndex) < Frames.DETAILED_HEADER_BYTES) {
+          listener.onError(endpoint, frame, UNEXPECTED_REPLY, nowNanos);
+        } else {
+          frame.recordAnswerDetails(in.getLong(frameIndex + Frames.HEADER_BYTES));
+          listener.onAnswer(
+              frame,
+              type == FrameType.DETAILED_ABSENT
+                  ? null
+                  : copyValue(in, frameIndex, Frames.DETAILED_HEADER_BYTES),
+              nowNanos);
+        }
       }
       case ABSENT -> listener.onAnswer(frame, null, nowNanos);
       case ERROR -> listener.onError(endpoint, frame, readError(in, frameIndex), nowNanos);
@@ -39,6 +51,12 @@ final class ReplyFrames {
         }
       }
     }
+  }
+
+  private static byte[] copyValue(ByteBuf in, int frameIndex, int headerBytes) {
+    byte[] value = new byte[in.getInt(frameIndex) - headerBytes];
+    in.getBytes(frameIndex + headerBytes, value);
+    return value;
   }
 
   private static ErrorReply readError(ByteBuf in, int frameIndex) {

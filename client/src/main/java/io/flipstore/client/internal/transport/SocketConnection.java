@@ -340,7 +340,8 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     int requestId = Frames.getRequestId(in, frameIndex);
     FrameType type = Frames.getType(in, frameIndex);
     switch (type) {
-      case VALUE, ABSENT, LARGE_VALUE -> dispatchReply(requestId, in, frameIndex, nowNanos);
+      case VALUE, ABSENT, DETAILED_VALUE, DETAILED_ABSENT, LARGE_VALUE ->
+          dispatchReply(requestId, in, frameIndex, nowNanos);
       case ERROR -> {
         ConnectionFailure failure =
             ConnectionFailure.fromError(

@@ -60,8 +60,8 @@ public final class Datagrams {
       MAX_BYTES - REQUEST_HEADER_BYTES - AesGcm.TAG_BYTES;
   public static final int MAX_REPLY_FRAME_BYTES = MAX_BYTES - REPLY_HEADER_BYTES - AesGcm.TAG_BYTES;
 
-  /** The longest value in a reply. It leaves room for its frame header, LOAD and GOAWAY. */
-  public static final int MAX_VALUE_BYTES = MAX_REPLY_FRAME_BYTES - 32;
+  /** The longest value in a reply. It leaves room for its header and details, LOAD and GOAWAY. */
+  public static final int MAX_VALUE_BYTES = MAX_REPLY_FRAME_BYTES - 40;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);

@@ -59,5 +59,9 @@ public enum FrameType {
    * The reply to a lookup in a datagram whose value does not fit in one. It asks to repeat the
    * lookup on a connection, in the same lane. No payload.
    */
-  USE_CONNECTION
+  USE_CONNECTION,
+  /** {@link AnswerDetails} and the value, for a lookup that has asked for the details. */
+  DETAILED_VALUE,
+  /** {@link AnswerDetails}, in place of {@link #ABSENT}. */
+  DETAILED_ABSENT
 }

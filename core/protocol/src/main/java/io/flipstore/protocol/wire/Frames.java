@@ -56,6 +56,10 @@ public final class Frames {
 
   private static final int LANE_MASK = 0x0F;
   private static final int ORIGIN_FLAG = 0x80;
+  private static final int DETAILS_FLAG = 0x40;
+
+  /** The bytes of a {@link FrameType#DETAILED_VALUE} frame before its value. */
+  public static final int DETAILED_HEADER_BYTES = HEADER_BYTES + AnswerDetails.BYTES;
 
   public static final int MAX_REQUEST_BYTES =
       LOOKUP_KEY_OFFSET + Limits.MAX_KEY_BYTES + ORIGIN_BYTES + TRAILER_BYTES;
@@ -156,6 +160,16 @@ public final class Frames {
     out.writerIndex(endIndex - TRAILER_BYTES).writeLong(callerId).writeInt(cachedCount);
     out.writeLong(timeLimits).writeByte(laneByte | ORIGIN_FLAG);
     out.setInt(frameIndex, out.writerIndex() - frameIndex);
+  }
+
+  /** Makes the TIMED_LOOKUP frame at {@code frameIndex} ask for {@link AnswerDetails}. */
+  public static void requestAnswerDetails(ByteBuf out, int frameIndex) {
+    int laneIndex = frameIndex + out.getInt(frameIndex) + LANE_OFFSET;
+    out.setByte(laneIndex, out.getByte(laneIndex) | DETAILS_FLAG);
+  }
+
+  public static boolean requestsAnswerDetails(ByteBuf in, int frameIndex) {
+    return (in.getByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET) & DETAILS_FLAG) != 0;
   }
 
   public static boolean hasLookupOrigin(ByteBuf in, int frameIndex) {

@@ -124,12 +124,16 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, A
         .asLong();
   }
 
-  /** Prepares a client whose timeout is long enough for a machine that is busy with other tests. */
+  /**
+   * Prepares a client whose timeout is long enough for a machine that is busy with other tests. It
+   * has no cache, so that each lookup tests a server.
+   */
   public FlipstoreClientBuilder prepareClient(String zone) {
     return FlipstoreClient.builder()
         .configFile(cluster.getConfigFile())
         .zone(zone)
-        .timeout(REQUEST_TIMEOUT);
+        .timeout(REQUEST_TIMEOUT)
+        .cacheSize(0);
   }
 
   public BlobStore openBlobStore() throws IOException {

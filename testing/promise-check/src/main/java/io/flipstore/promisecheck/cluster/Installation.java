@@ -1,5 +1,8 @@
 package io.flipstore.promisecheck.cluster;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +33,16 @@ public record Installation(Path directory) {
   /** Release 0.2.0 also prints the version 0.1.0, but has the {@code dataset} command. */
   public boolean isFirstRelease() {
     return !runCommand("--help").contains("dataset");
+  }
+
+  /** Returns whether its manual has {@code client.cache_size}, which older releases refuse. */
+  boolean hasClientCache() {
+    Path page = directory.resolve("docs/reference/client.md");
+    try {
+      return Files.exists(page) && Files.readString(page).contains("client.cache_size");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Runs a command that must succeed, and returns its standard output. */

@@ -19,6 +19,7 @@ public final class Node {
   private final String host;
   private final Path directory;
   private final List<String> settings = new ArrayList<>();
+  private boolean isClientCacheDisabled;
   private String processId;
   private int descriptorLimit;
   private @Nullable Process process;
@@ -61,6 +62,11 @@ public final class Node {
     settings.add(setting);
   }
 
+  /** Makes a gateway send every lookup to a server, from its next start on. */
+  public void disableClientCache() {
+    isClientCacheDisabled = true;
+  }
+
   /** Limits the open files from the next start on. */
   public void setDescriptorLimit(int limit) {
     descriptorLimit = limit;
@@ -83,6 +89,9 @@ public final class Node {
     }
     if (role == Role.SERVER || role == Role.GATEWAY) {
       arguments.addAll(List.of("--zone", zone));
+    }
+    if (isClientCacheDisabled && installation.hasClientCache()) {
+      arguments.add("--set=client.cache_size=0");
     }
     settings.forEach(setting -> arguments.addAll(List.of("--set", setting)));
 

@@ -37,6 +37,15 @@ public final class Callers {
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(25);
   private static final Duration INTERVAL_PER_KEY = Duration.ofNanos(100_000);
 
+  private static final int HOT_KEY_COUNT = 10;
+  private static final double HOT_KEY_SHARE = 0.9;
+
+  /** The class path may have the client of an older release. */
+  private static final boolean HAS_CLIENT_CACHE =
+      Stream.of(FlipstoreClientBuilder.class.getMethods())
+          .anyMatch(method -> method.getName().equals("cacheSize"));
+
+  private final boolean hasHotKeys;
   private final Cluster cluster;
   private final History history;
   private final List<String> tables = new CopyOnWriteArrayList<>(List.of(TABLE));
@@ -47,7 +56,8 @@ public final class Callers {
   private volatile int batchKeyCount = 16;
   private volatile boolean isStopping;
 
-  public Callers(Cluster cluster, History history) {
+  public Callers(Cluster cluster, History history, boolean hasHotKeys) {
+    this.hasHotKeys = hasHotKeys;
     this.cluster = cluster;
     this.history = history;
   }
@@ -159,10 +169,12 @@ public final class Callers {
   }
 
   private FlipstoreClientBuilder createClientBuilder() {
-    return FlipstoreClient.builder()
-        .configFile(cluster.getConfiguration().getAdminFile())
-        .timeout(Configuration.LOOKUP_TIMEOUT)
-        .bootstrapTimeout(Duration.ofMinutes(1));
+    FlipstoreClientBuilder builder =
+        FlipstoreClient.builder()
+            .configFile(cluster.getConfiguration().getAdminFile())
+            .timeout(Configuration.LOOKUP_TIMEOUT)
+            .bootstrapTimeout(Duration.ofMinutes(1));
+    return HAS_CLIENT_CACHE && !hasHotKeys ? builder.cacheSize(0) : builder;
   }
 
   private void startTokenCaller(String suffix, List<Operation> operations) {
@@ -199,8 +211,14 @@ public final class Callers {
         }));
   }
 
-  /** Draws from a skewed distribution: 1% of the keys get 22% of the lookups. */
-  private static String drawKey(Random random) {
+  /**
+   * Draws from a skewed distribution: 1% of the keys get 22% of the lookups that are not for a hot
+   * key.
+   */
+  private String drawKey(Random random) {
+    if (hasHotKeys && random.nextDouble() < HOT_KEY_SHARE) {
+      return Content.getKey(random.nextInt(HOT_KEY_COUNT));
+    }
     return Content.getKey((int) (Math.pow(random.nextDouble(), 3) * Content.QUERIED_KEY_COUNT));
   }
 

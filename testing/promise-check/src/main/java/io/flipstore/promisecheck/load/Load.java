@@ -141,6 +141,17 @@ public final class Load {
                 >= CONFIRMING_ERROR_COUNT);
   }
 
+  /** Requires that no read of {@code table} that starts from now on gets an answer. */
+  public void expectOnlyErrors(String table) {
+    long startNanos = History.getTimeNanos();
+    expectErrors(table, ".");
+    for (Read read : history.getEvents(Read.class)) {
+      expectTrue(
+          read.startNanos() < startNanos || !read.table().equals(table) || read.error() != null,
+          "no answer from table " + table + ", but " + read.caller() + " got one");
+    }
+  }
+
   /** Requires that the next lookups of every caller fail, and that none of them times out. */
   public void expectFastErrors() {
     setExpectedResult(ALL_CALLERS, Result.FAST_ERROR);

@@ -31,6 +31,12 @@ public @interface Scenario {
   /** Whether gateways reach only their own zone's servers, which makes P4 observable. */
   boolean confinesGateways() default false;
 
+  /**
+   * Whether clients keep their caches, and most lookups are for a few keys. Otherwise every lookup
+   * reaches a server.
+   */
+  boolean hasHotKeys() default false;
+
   /** Whether the cluster starts on the old installation, and without Java callers. */
   boolean isUpgrade() default false;
 

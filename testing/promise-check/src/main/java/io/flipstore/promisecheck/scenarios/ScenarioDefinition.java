@@ -30,6 +30,7 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           IntegrityScenarios.class,
           RollbackScenarios.class,
           CanaryScenarios.class,
+          HotKeyScenarios.class,
           PurgeScenarios.class,
           OutageScenarios.class,
           QuorumScenarios.class,

@@ -35,6 +35,7 @@ final class DropCommand extends TableCommand {
           "Table %s is dropped, but these servers have not confirmed that, and may serve it until their leases end: %s. Run the command again when they have reconnected, or after one swap deadline"
               .formatted(table.getName(), String.join(", ", pendingServerIds)));
     }
+    SwapWaiter.waitForClientCaches();
     output.printResult(
         Map.of("table", table.getName(), "is_dropped", true),
         () ->

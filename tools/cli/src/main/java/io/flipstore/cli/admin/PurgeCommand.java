@@ -82,6 +82,9 @@ final class PurgeCommand extends TableOrDatasetCommand {
         output, name, "Every build of " + name + " that is not served will be deleted");
     SwapWaiter waiter = timeout.createWaiter(client);
     Map<String, Report> reports = mapTables(client, table -> purgeTable(client, waiter, table));
+    if (waitsForCompletion) {
+      SwapWaiter.waitForClientCaches();
+    }
     printReports(reports, Report::formatText);
     if (!isForced) {
       reports.values().forEach(PurgeCommand::requireNoStoppedPush);

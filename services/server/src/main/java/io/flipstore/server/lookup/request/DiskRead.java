@@ -31,6 +31,7 @@ public final class DiskRead extends SlowReadNotifier.Node {
   long timeoutNanos;
   long maxWaitNanos;
   Lane lane;
+  boolean requestsDetails;
 
   // The bytes to read: the blocks of blockRange, or after them an out-of-line value.
   long blockRange;

@@ -38,7 +38,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   private final LookupBatch batch = new LookupBatch();
   private final ScratchBuffer cachedReplies =
       new ScratchBuffer(
-          LookupBatch.MAX_LOOKUP_COUNT * (Frames.HEADER_BYTES + RecordCache.BUCKET_BYTES));
+          LookupBatch.MAX_LOOKUP_COUNT * (Frames.DETAILED_HEADER_BYTES + RecordCache.BUCKET_BYTES));
 
   @SuppressWarnings("UnusedVariable") // Storing the sum keeps the compiler from removing the loads.
   private int loadedSum;
@@ -132,7 +132,8 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
     int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
     int keyLength = batch.keyLengths[index];
-    int valueOffset = cachedReplies.writerIndex() + Frames.HEADER_BYTES;
+    boolean requestsDetails = Frames.requestsAnswerDetails(batch.frames, frameIndex);
+    int valueOffset = cachedReplies.writerIndex() + AnswerHeaders.getHeaderBytes(requestsDetails);
     int valueLength =
         shared.cache.findValue(
             partition.getFileId(),
@@ -146,7 +147,8 @@ public final class LookupWorker implements ReadScheduler.Listener {
     entry.traffic.recordLookup(isCached, batch.frames.array(), keyOffset, keyLength);
     if (isCached) {
       shared.statistics.cacheHits.increment();
-      writeAnswerHeader(cachedReplies, requestId, valueLength);
+      long details = AnswerHeaders.encodeDetails(entry, arrivalNanos, nowNanos, nowNanos);
+      AnswerHeaders.writeHeader(cachedReplies, requestId, valueLength, requestsDetails, details);
       cachedReplies.writerIndex(valueOffset + Math.max(valueLength, 0));
       return;
     }
@@ -155,6 +157,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     read.lane = Frames.getLookupLane(batch.frames, frameIndex);
     read.timeoutNanos = Frames.getLookupTimeoutNanos(batch.frames, frameIndex);
     read.maxWaitNanos = Frames.getLookupMaxWaitNanos(batch.frames, frameIndex);
+    read.requestsDetails = requestsDetails;
     read.requester = requester;
     read.requestId = requestId;
     read.entry = entry;
@@ -215,7 +218,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     if (result == SearchResult.OUT_OF_LINE) {
       return selectExtent(read, searcher.getExtent());
     }
-    writeAnswer(read, result == SearchResult.FOUND);
+    writeAnswer(read, result == SearchResult.FOUND, nowNanos);
     return false;
   }
 
@@ -255,7 +258,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
 
   @SuppressWarnings(
       "ReferenceEquality") // The value is in read.data itself or in the searcher's buffer.
-  private void writeAnswer(DiskRead read, boolean isFound) {
+  private void writeAnswer(DiskRead read, boolean isFound, long nowNanos) {
     Requester requester = read.requester;
     ByteBuffer value = isFound ? searcher.getValueBuffer() : read.data;
     int valueOffset = isFound ? searcher.getValueOffset() : 0;
@@ -272,8 +275,12 @@ public final class LookupWorker implements ReadScheduler.Listener {
       redirectLookup(read, FrameType.USE_CONNECTION);
       return;
     }
-    ByteBuf out = requester.getBuffer(Frames.HEADER_BYTES + Math.max(valueLength, 0));
-    writeAnswerHeader(out, read.requestId, valueLength);
+    ByteBuf out =
+        requester.getBuffer(
+            AnswerHeaders.getHeaderBytes(read.requestsDetails) + Math.max(valueLength, 0));
+    long details =
+        AnswerHeaders.encodeDetails(read.entry, read.arrivalNanos, read.startNanos, nowNanos);
+    AnswerHeaders.writeHeader(out, read.requestId, valueLength, read.requestsDetails, details);
     if (isFound
         && !(value == read.data && requester.writeWithoutCopy(read, valueOffset, valueLength))) {
       try {
@@ -283,14 +290,6 @@ public final class LookupWorker implements ReadScheduler.Listener {
       }
     }
     requester.flushAnswer(read);
-  }
-
-  private static void writeAnswerHeader(ByteBuf out, int requestId, int valueLength) {
-    if (valueLength == RecordCache.ABSENT) {
-      Frames.writeHeader(out, FrameType.ABSENT, requestId, 0);
-    } else {
-      Frames.writeHeader(out, FrameType.VALUE, requestId, valueLength);
-    }
   }
 
   void writeError(

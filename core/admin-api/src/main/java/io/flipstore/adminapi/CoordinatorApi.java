@@ -46,6 +46,7 @@ public final class CoordinatorApi {
   public static final String DATASET_DRY_RUN_PATH = "/v1/datasets/publish/dry-run";
   public static final String DATASETS_PATH = "/v1/datasets/";
   public static final String DRAIN_PATH = "/v1/drain";
+  public static final String FINALIZE_UPGRADE_PATH = "/v1/finalize-upgrade";
   public static final String RESTORE_PATH = "/v1/restore";
   public static final String TABLES_PATH = "/v1/tables/";
   public static final String SERVERS_PATH = "/v1/servers/";

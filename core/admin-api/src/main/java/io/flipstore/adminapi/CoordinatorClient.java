@@ -327,6 +327,12 @@ public final class CoordinatorClient {
     sendCommand(CoordinatorApi.ZONES_PATH + Limits.checkName("zone", zone) + "/remove");
   }
 
+  /** Raises the feature level to the highest that the leader supports, and returns it. */
+  public int finalizeUpgrade() {
+    sendCommand(CoordinatorApi.FINALIZE_UPGRADE_PATH);
+    return getStatus().featureLevel();
+  }
+
   /** States that the disk of a decommissioned server holds no more data. */
   public void markDiskErased(String serverId) {
     sendCommand(getServerPath(serverId) + "/disk-erased");

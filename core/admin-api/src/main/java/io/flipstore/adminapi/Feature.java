@@ -5,6 +5,9 @@ package io.flipstore.adminapi;
  * has been released, and call {@code FeatureLevel.enableFeature} in the command that first uses it.
  */
 public enum Feature {
+  /** Older servers and coordinators cannot read files with a value dictionary. */
+  FILE_FORMAT_2(1, "File format 2"),
+
   /** An older leader would keep the zone and grant it leases. */
   ZONE_REMOVAL(1, "Removing a zone");
 

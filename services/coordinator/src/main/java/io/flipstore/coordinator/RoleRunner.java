@@ -92,7 +92,14 @@ final class RoleRunner implements RoleSource {
         .ifPresent(certificate ->
             certificate.addReloadListener(
                 () -> engine.reloadCertificate(certificate::getContents)));
-    gate = new StartGate(configuration, ensemble, engine, bucket, settings.startWithoutWitnesses());
+    gate =
+        new StartGate(
+            configuration,
+            ensemble,
+            engine,
+            bucket,
+            settings.startWithoutWitnesses(),
+            settings.initialFeatureLevel());
     metrics = new LoopMetrics(context.getMetricsRegistry());
   }
 

@@ -242,7 +242,7 @@ public final class Server implements AutoCloseable {
         copyIds,
         addresses.getAdvertisedLookupAddress(),
         Addresses.getNextPortAddress(addresses.getAdvertisedLookupAddress()),
-        Manifest.FORMAT_VERSION,
+        Manifest.DICTIONARY_FORMAT_VERSION,
         Stream.concat(ioSupport.fallbacks().stream(), lookupServer.getFallbacks().stream())
             .toList());
   }

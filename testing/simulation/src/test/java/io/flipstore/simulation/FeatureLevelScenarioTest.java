@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.Feature;
 import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +67,29 @@ class FeatureLevelScenarioTest extends ScenarioFixture {
     cluster.restoreFromWitnesses();
 
     assertThat(getReconciler().getStatus().featureLevel()).isOne();
+  }
+
+  @Test
+  void buildOfFormatTwoIsRefusedUntilTheLevelIsRaised() {
+    for (SimulatedServer server : cluster.servers) {
+      server.killProcess();
+      server.maxFormatVersion = 2;
+      server.startProcess();
+    }
+    cluster.scheduler.runFor(20_000);
+    BuildDescription build =
+        cluster.blobStore.addBuild(
+            new BuildDescription(
+                new BuildId(7), 0, 2, 10, 0, "key", List.of("value"), List.of(100L)));
+
+    assertThat(
+            cluster
+                .publishBuild(new PublishRequest(TABLE, build.buildId(), true, "key", null))
+                .reason())
+        .contains("format version 2", "flipstore finalize-upgrade");
+
+    raiseLevel();
+    swapTo(build);
   }
 
   private SimulatedServer downgradeServer() {

@@ -61,6 +61,7 @@ final class SimulatedServer {
   boolean hasUnscannedDisk;
   boolean acceptsDatagrams = true;
   int maxFeatureLevel = FeatureLevels.MAX_LEVEL;
+  int maxFormatVersion = 1;
   List<DiskReport> diskReports = List.of();
 
   boolean dropsResponses;
@@ -136,7 +137,7 @@ final class SimulatedServer {
             copyIds,
             address,
             address,
-            1,
+            maxFormatVersion,
             List.of());
     isUp = true;
     leader = cluster.leader;

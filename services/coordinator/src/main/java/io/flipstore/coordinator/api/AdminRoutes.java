@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.Feature;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DrainRequest;
@@ -60,6 +61,7 @@ final class AdminRoutes {
     addServerCommand(router, "disk-erased", Reconciler::markDiskErased);
     addServerCommand(router, "previous-disks-erased", Reconciler::markPreviousDisksErased);
     router.addRoute("POST", CoordinatorApi.ZONES_PATH + "{zone}/remove", this::removeZone);
+    router.addRoute("POST", CoordinatorApi.FINALIZE_UPGRADE_PATH, this::finalizeUpgrade);
     router.addRoute("POST", getTableRoute("policy"), this::updatePolicy);
     router.addRoute("POST", getTableRoute("purge"), this::purgeTable);
     router.addRoute("POST", getTableRoute("purge-bucket"), this::purgeBucket);
@@ -134,6 +136,19 @@ final class AdminRoutes {
         .recorder()
         .confirmServers(
             "The removal of zone '%s' has started".formatted(zone) + LeaderAccess.NOT_RECORDED);
+    return result;
+  }
+
+  private Object finalizeUpgrade(Exchange exchange) throws Exception {
+    Object result =
+        runCommand(
+            exchange,
+            Change.createForNode("finalize-upgrade", "cluster", Map.of()),
+            (reconciler, _) -> reconciler.enableFeature(Feature.FILE_FORMAT_2));
+    leader
+        .requireTerm()
+        .recorder()
+        .confirmServers("The feature level is raised" + LeaderAccess.NOT_RECORDED);
     return result;
   }
 

@@ -2,6 +2,7 @@ package io.flipstore.coordinator.bucket;
 
 import static io.flipstore.objectstore.BucketLayout.getDropKey;
 
+import io.flipstore.adminapi.Feature;
 import io.flipstore.adminapi.FeatureLevels;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.bucket.SnapshotStore.CommitId;
@@ -15,6 +16,7 @@ import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.DropRecord;
 import io.flipstore.objectstore.EndpointMarkers;
+import io.flipstore.objectstore.FileFormatMarker;
 import io.flipstore.objectstore.RecordStore;
 import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
@@ -242,6 +244,9 @@ public final class BucketWitness {
     writtenFeatureLevel.accumulateAndGet(level, Math::max);
     if (level > 0 && readFeatureLevel() < level) {
       writeMarker(commit.zxid());
+    }
+    if (level >= Feature.FILE_FORMAT_2.getLevel()) {
+      FileFormatMarker.writeMarker(store);
     }
     List<ServerRecord> servers = fleet.servers();
     Set<ServerRecord> omitted =

@@ -13,6 +13,7 @@ import io.flipstore.coordinator.ensemble.DiskImage;
 import io.flipstore.coordinator.ensemble.DiskSummary;
 import io.flipstore.coordinator.ensemble.Ensemble;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Errors;
@@ -55,6 +56,7 @@ public final class StartGate {
   private final BucketWitness bucket;
   private final ServerWitnesses servers;
   private final boolean ignoresMissingWitnesses;
+  private final ClusterState initialState;
   private final BackgroundCalls<String, HighestCommit> bucketReads =
       new BackgroundCalls<>(Duration.ZERO);
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
@@ -73,7 +75,15 @@ public final class StartGate {
       Ensemble ensemble,
       ConsensusEngine engine,
       BucketWitness bucket,
-      boolean ignoresMissingWitnesses) {
+      boolean ignoresMissingWitnesses,
+      int initialFeatureLevel) {
+    initialState =
+        new ClusterState(
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            ControlRecord.EMPTY.raiseFeatureLevel(initialFeatureLevel));
     this.ignoresMissingWitnesses = ignoresMissingWitnesses;
     this.ensemble = ensemble;
     this.engine = engine;
@@ -214,7 +224,7 @@ public final class StartGate {
     }
     DiskImage image =
         source.disk().isEmpty()
-            ? engine.createImage(ClusterState.EMPTY, 0)
+            ? engine.createImage(initialState, 0)
             : fetchFromPeer(source.member(), IMAGE_PATH, DiskImage.class, IMAGE_TIMEOUT);
     if (DiskSummary.HISTORY_ORDER.compare(image.summary(), source.disk()) < 0) {
       throw new IOException("The disk of " + source.member().id() + " is older than its report");

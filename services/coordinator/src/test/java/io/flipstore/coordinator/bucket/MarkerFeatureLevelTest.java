@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.FeatureLevels;
+import io.flipstore.objectstore.FileFormatMarker;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ControlRecord;
@@ -36,6 +37,16 @@ class MarkerFeatureLevelTest {
 
     assertThatThrownBy(() -> createWitness().readServers(_ -> {}))
         .hasMessageContaining("supports feature levels up to");
+  }
+
+  @Test
+  void buildersFindTheFileFormatMarkerFromLevelOne() throws IOException {
+    writeState(0);
+    assertThat(FileFormatMarker.hasMarker(store)).isFalse();
+
+    writeState(1);
+
+    assertThat(FileFormatMarker.hasMarker(store)).isTrue();
   }
 
   private BucketWitness createWitness() {

@@ -92,6 +92,7 @@ class OldDiskRestoreTest {
         Ensemble.create(List.of(new CoordinatorAddress("only", "127.0.0.1:7300")), "only"),
         engine,
         bucket,
-        /* ignoresMissingWitnesses= */ false);
+        /* ignoresMissingWitnesses= */ false,
+        /* initialFeatureLevel= */ 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.rollout;
 
+import io.flipstore.adminapi.Feature;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.PrintableText;
@@ -83,6 +84,11 @@ final class PublishChecks {
             .formatted(
                 build.formatVersion(), server.id, server.heartbeat.identity().maxFormatVersion());
       }
+    }
+    if (build.formatVersion() > 1
+        && cluster.featureLevel.getLevel() < Feature.FILE_FORMAT_2.getLevel()) {
+      return "the build has format version %d, which needs feature level %d. Run 'flipstore finalize-upgrade', or build the table for this cluster"
+          .formatted(build.formatVersion(), Feature.FILE_FORMAT_2.getLevel());
     }
     Placement placement = cluster.placements.get(build.buildId());
     if (placement != null && !placement.table.equals(tableName)) {

@@ -18,7 +18,8 @@ class ZoneChangeTest {
 
   @Test
   void zoneIsReplacedUnderLoadAndOlderCallersAreThenRefused() throws Exception {
-    try (LoadedCluster cluster = new LoadedCluster(/* groupsPerZone= */ 1)) {
+    try (LoadedCluster cluster =
+        new LoadedCluster(/* groupsPerZone= */ 1, "coordinator.initial_feature_level=0")) {
       BenchDriver driver = cluster.startTable();
 
       String newServerId = cluster.nodes.addServer("c").id();

@@ -24,6 +24,7 @@ public final class AdminCommands {
           UndrainCommand.class,
           DecommissionCommand.class,
           ZoneCommand.class,
+          FinalizeUpgradeCommand.class,
           CoordinatorCommand.class);
 
   private AdminCommands() {}

@@ -35,7 +35,7 @@ The dictionary was expected to help and did not: random identifiers have nothing
 within a block anyway.
 
 zstd does win on JSON, by 31%, because packing does not remove repeated field names. If such tables come to dominate a
-fleet, a per-partition table of common substrings, decoded per record, is the next thing to try.
+fleet, a per-partition table of common substrings, decoded per record, is the next thing to try. [Format 2](value-dictionary.md) has one.
 
 ## Details
 - Whole bits per symbol would give UUIDs (17 symbols) 0.625x and padded base64 (65 symbols) 0.875x, which misses the goal.

@@ -12,10 +12,8 @@ import java.util.TreeMap;
  * offered. Not thread-safe.
  */
 public final class ValueSample implements Serializable {
-  /** More records than this are never kept. */
-  public static final int MAX_RECORD_COUNT = 5120;
-
   private static final long serialVersionUID = 1L;
+  private static final int MAX_RECORD_COUNT = 5120;
   private static final int MAX_BYTES = 2 << 20;
 
   /** A value that is too long to be compressed is kept empty, and counts in {@code otherBytes}. */

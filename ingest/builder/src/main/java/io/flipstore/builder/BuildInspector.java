@@ -40,6 +40,7 @@ public final class BuildInspector {
    * @param patchBytes 0 if the partition has no patch
    * @param indexMemoryBytes the heap that a server needs to serve it
    * @param keyAlphabetSize the number of symbols that keys are packed with; 0 if they are raw
+   * @param dictionaryBytes the size of the dictionary that compresses the values; 0 in format 1
    */
   public record PartitionStatistics(
       int partition,
@@ -49,7 +50,8 @@ public final class BuildInspector {
       long outOfLineBytes,
       long indexMemoryBytes,
       int keyAlphabetSize,
-      int valueAlphabetSize) {}
+      int valueAlphabetSize,
+      int dictionaryBytes) {}
 
   @FunctionalInterface
   private interface PartitionTask<T> {
@@ -138,7 +140,8 @@ public final class BuildInspector {
           index.getOutOfLineBytes(),
           index.getMemoryBytes(),
           index.getKeyAlphabetSize(),
-          index.getValueAlphabetSize());
+          index.getValueAlphabetSize(),
+          index.getDictionary().getSerializedBytes());
     }
   }
 

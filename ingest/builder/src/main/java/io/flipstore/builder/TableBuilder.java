@@ -10,6 +10,7 @@ import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.partitioner.BucketSet;
+import io.flipstore.partitioner.DictionaryPlanner;
 import io.flipstore.partitioner.HashRange;
 import io.flipstore.partitioner.PartitionPlan;
 import io.flipstore.partitioner.PartitionProducer;
@@ -92,12 +93,16 @@ public final class TableBuilder {
               settings.partitionCount(),
               context.base().choosePartitionCount(buckets.getRawBytes(), buckets.getRecordCount()));
       PartitionPlan plan =
-          new PartitionPlan(
-              context.table(),
-              context.buildId().value(),
-              context.hashSeed(),
-              partitionCount,
-              context.base().getFiles());
+          DictionaryPlanner.addDictionary(
+              new PartitionPlan(
+                  context.table(),
+                  context.buildId().value(),
+                  context.hashSeed(),
+                  partitionCount,
+                  context.base().getFiles()),
+              buckets.getRecordCount(),
+              store,
+              () -> buckets.readSample(context.hashSeed()));
       PartitionScheduler scheduler =
           new PartitionScheduler(
               sizedContext,
@@ -119,7 +124,7 @@ public final class TableBuilder {
                 + "'; --key selects another.");
       }
       return new Manifest(
-              Manifest.FORMAT_VERSION,
+              plan.dictionary().getFormatVersion(),
               context.table(),
               context.buildId(),
               context.hashSeed(),

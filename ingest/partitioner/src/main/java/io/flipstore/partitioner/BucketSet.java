@@ -1,5 +1,7 @@
 package io.flipstore.partitioner;
 
+import io.flipstore.format.ValueSample;
+import io.flipstore.protocol.KeyHasher;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,6 +54,17 @@ public final class BucketSet implements ChunkSink, Closeable {
   public long getRawBytes() {
     return Arrays.stream(buckets).mapToLong(SpillBucket::getSizeBytes).sum()
         - getRecordCount() * SpillRecord.HEADER_BYTES;
+  }
+
+  /** Reads buckets from the lowest hashes on, until the sample is full. */
+  public ValueSample readSample(long hashSeed) throws IOException {
+    HashFunction hashFunction = new KeyHasher(hashSeed)::hashKey;
+    ValueSample sample = new ValueSample();
+    for (int index = 0; index < buckets.length && !sample.isFull(); index++) {
+      buckets[index].scanRecords(
+          (data, offset) -> SpillRecord.offerRecord(hashFunction, data, offset, sample));
+    }
+    return sample;
   }
 
   @Override

@@ -1,14 +1,30 @@
 package io.flipstore.partitioner;
 
 import io.flipstore.format.PartitionSpec;
+import io.flipstore.format.ValueDictionary;
 import io.flipstore.objectstore.BaseFiles;
 import io.flipstore.protocol.BuildId;
 import java.io.Serializable;
 
 /** All that decides a build's files, apart from its records. Spark sends it to every task. */
 public record PartitionPlan(
-    String table, long buildId, long hashSeed, int partitionCount, BaseFiles baseFiles)
+    String table,
+    long buildId,
+    long hashSeed,
+    int partitionCount,
+    BaseFiles baseFiles,
+    ValueDictionary dictionary)
     implements Serializable {
+  /** Plans a build of format 1. */
+  public PartitionPlan(
+      String table, long buildId, long hashSeed, int partitionCount, BaseFiles baseFiles) {
+    this(table, buildId, hashSeed, partitionCount, baseFiles, ValueDictionary.NONE);
+  }
+
+  PartitionPlan withDictionary(ValueDictionary newDictionary) {
+    return new PartitionPlan(table, buildId, hashSeed, partitionCount, baseFiles, newDictionary);
+  }
+
   public PartitionSpec getSpec(int partition) {
     return new PartitionSpec(new BuildId(buildId), hashSeed, partition, partitionCount);
   }

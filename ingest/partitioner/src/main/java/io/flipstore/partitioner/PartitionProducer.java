@@ -141,6 +141,7 @@ public final class PartitionProducer {
       partition = newPartition;
       file = directory.createFile();
       writer = new PartitionWriter(file, plan.getSpec(partition), duplicates);
+      writer.setDictionary(plan.dictionary());
       values = new ValueDigests(plan.partitionCount());
       comparer = new BaseComparer(plan, partition, store, directory.getPath());
       BasePartition base = comparer.getMatchingFile();

@@ -2,6 +2,7 @@ package io.flipstore.partitioner;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.flipstore.format.ValueSample;
 import io.flipstore.input.RecordSink;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -63,6 +64,16 @@ public final class SpillRecord {
 
   public static long hashKey(HashFunction hashFunction, byte[] data, int offset) {
     return hashFunction.hashKey(data, offset + HEADER_BYTES, getKeyLength(data, offset));
+  }
+
+  public static void offerRecord(
+      HashFunction hashFunction, byte[] data, int offset, ValueSample sample) {
+    sample.offer(
+        hashKey(hashFunction, data, offset),
+        data,
+        offset + HEADER_BYTES,
+        getKeyLength(data, offset),
+        getValueLength(data, offset));
   }
 
   static int compareKeys(byte[] first, int firstOffset, byte[] second, int secondOffset) {

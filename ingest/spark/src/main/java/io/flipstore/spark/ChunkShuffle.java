@@ -1,15 +1,19 @@
 package io.flipstore.spark;
 
 import io.flipstore.format.InputStatistics;
+import io.flipstore.format.ValueSample;
 import io.flipstore.input.RecordSink;
+import io.flipstore.partitioner.HashFunction;
 import io.flipstore.partitioner.RecordTotals;
 import io.flipstore.partitioner.SpillRecord;
+import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
@@ -79,6 +83,33 @@ record ChunkShuffle(JavaRDD<byte[]> chunks, long hashSeed, int shardCount) {
             /* preservesPartitioning= */ false),
         hashSeed,
         partitionCount);
+  }
+
+  /** Reads shards from the lowest hashes on, more in each job, until the sample is full. */
+  ValueSample readSample() throws IOException {
+    long seed = hashSeed;
+    JavaRDD<byte[]> samples =
+        chunks.mapPartitions(shardChunks ->
+            List.of(TaskResults.serializeResult(sampleChunks(shardChunks, seed))).iterator());
+    ValueSample sample = new ValueSample();
+    for (int start = 0; start < shardCount && !sample.isFull(); start = 4 * start + 1) {
+      int[] shards = IntStream.range(start, Math.min(shardCount, 4 * start + 1)).toArray();
+      for (List<byte[]> result : TaskResults.runJob(() -> samples.collectPartitions(shards))) {
+        sample.merge(TaskResults.deserializeValue(result.get(0), ValueSample.class));
+      }
+    }
+    return sample;
+  }
+
+  private static ValueSample sampleChunks(Iterator<byte[]> chunks, long hashSeed) {
+    HashFunction hashFunction = new KeyHasher(hashSeed)::hashKey;
+    ValueSample sample = new ValueSample();
+    chunks.forEachRemaining(chunk -> {
+      for (int offset = 0; offset < chunk.length; offset += SpillRecord.getLength(chunk, offset)) {
+        SpillRecord.offerRecord(hashFunction, chunk, offset, sample);
+      }
+    });
+    return sample;
   }
 
   private record ChunkReader(Iterator<byte[]> chunks) implements SparkRecords.TaskReader {

@@ -14,6 +14,7 @@ import io.flipstore.input.row.Header;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.partitioner.DictionaryPlanner;
 import io.flipstore.partitioner.PartitionPlan;
 import io.flipstore.partitioner.PartitionResult;
 import io.flipstore.partitioner.RecordTotals;
@@ -186,7 +187,7 @@ public final class SparkTableBuilder {
           /* isIdRandom= */ buildId == null,
           () -> {
             history.recordFiles(id, Instant.now(), files);
-            Manifest manifest = uploadPartitions(records, selection, table, id, base);
+            Manifest manifest = uploadPartitions(records, selection, table, id, base, store);
             if (input != null) {
               input.checkUnchanged();
             }
@@ -203,7 +204,12 @@ public final class SparkTableBuilder {
   }
 
   private Manifest uploadPartitions(
-      SparkRecords rows, ColumnSelection selection, String table, BuildId id, BaseBuild base)
+      SparkRecords rows,
+      ColumnSelection selection,
+      String table,
+      BuildId id,
+      BaseBuild base,
+      BlobStore store)
       throws IOException {
     Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     ChunkShuffle input =
@@ -218,10 +224,16 @@ public final class SparkTableBuilder {
             base.choosePartitionCount(
                 expectedTotals.getRawBytes(), expectedTotals.getRecordCount()));
     ChunkShuffle shards = input.alignShards(count, expectedTotals.getRawBytes());
+    PartitionPlan plan =
+        DictionaryPlanner.addDictionary(
+            new PartitionPlan(table, id.value(), base.getHashSeed(), count, base.getFiles()),
+            expectedTotals.getRecordCount(),
+            store,
+            shards::readSample);
     PartitionTask task =
         new PartitionTask(
             connector,
-            new PartitionPlan(table, id.value(), base.getHashSeed(), count, base.getFiles()),
+            plan,
             shards.shardCount(),
             expectedTotals.getRawBytes() / shards.shardCount());
     List<PartitionTask.Result> results =
@@ -246,7 +258,7 @@ public final class SparkTableBuilder {
     List<PartitionResult> partitions =
         results.stream().flatMap(result -> result.partitions().stream()).toList();
     return new Manifest(
-            Manifest.FORMAT_VERSION,
+            plan.dictionary().getFormatVersion(),
             table,
             id,
             base.getHashSeed(),

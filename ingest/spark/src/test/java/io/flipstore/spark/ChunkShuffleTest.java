@@ -2,7 +2,9 @@ package io.flipstore.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.format.DictionarySelector;
 import io.flipstore.format.PartitionInfo;
+import io.flipstore.format.ValueDictionary;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +40,17 @@ class ChunkShuffleTest {
     assertThat(producePartitions(shards))
         .hasSize(PARTITION_COUNT)
         .isEqualTo(producePartitions(shuffleRows(PARTITION_COUNT)));
+  }
+
+  @Test
+  void dictionaryDoesNotDependOnShardCount() throws IOException {
+    assertThat(chooseDictionary(shuffleRows(12)))
+        .isEqualTo(chooseDictionary(shuffleRows(1)))
+        .isNotEqualTo(ValueDictionary.NONE);
+  }
+
+  private static ValueDictionary chooseDictionary(ChunkShuffle shards) throws IOException {
+    return DictionarySelector.chooseDictionary(shards.readSample(), 10_000, ValueDictionary.NONE);
   }
 
   /** Some values exceed a chunk. */

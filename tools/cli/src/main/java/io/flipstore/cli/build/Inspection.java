@@ -68,7 +68,7 @@ record Inspection(
         Raw size      %s
         File size     %s (%.3fx raw), of which %s in out-of-line records
         Index memory  %s (%.3f bits per key)
-        Partitions    %d (packed keys: %d, packed values: %d)
+        Partitions    %d (packed keys: %d, %s)
         Patches       %s\
         """,
         buildId,
@@ -90,8 +90,16 @@ record Inspection(
         indexBitsPerKey,
         partitionCount,
         partitions.stream().filter(partition -> partition.keyAlphabetSize() > 0).count(),
-        partitions.stream().filter(partition -> partition.valueAlphabetSize() > 0).count(),
+        formatValueCoding(),
         formatPatches());
+  }
+
+  private String formatValueCoding() {
+    int dictionaryBytes = partitions.getFirst().dictionaryBytes();
+    return dictionaryBytes > 0
+        ? "values compressed with a dictionary of " + ByteSize.format(dictionaryBytes)
+        : "packed values: "
+            + partitions.stream().filter(partition -> partition.valueAlphabetSize() > 0).count();
   }
 
   private String formatPatches() {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The PEM files of the {@code tls} section. Clients need only {@code caFile}. */
 public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable Path keyFile) {
+  /** The key store stays in memory. PKCS12 would protect it with 10,000 iterations of PBKDF2. */
+  private static final String KEY_STORE_TYPE = "JKS";
+
   private static final Pattern KEY_BLOCK =
       Pattern.compile(
           "-+BEGIN\\s[^-]*PRIVATE\\s+KEY[^-]*-+[^-]*-+END\\s[^-]*-+", Pattern.CASE_INSENSITIVE);
@@ -63,7 +66,10 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
   public SSLContext createSslContext() {
     try {
       SslContextBuilder builder =
-          SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(caFile.toFile());
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .keyStoreType(KEY_STORE_TYPE)
+              .trustManager(caFile.toFile());
       if (certificateFile != null) {
         builder.keyManager(certificateFile.toFile(), requireKeyFile().toFile());
       }

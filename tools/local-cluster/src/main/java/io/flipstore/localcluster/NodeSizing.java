@@ -56,6 +56,8 @@ record NodeSizing(int coreCount, long memoryBytes, int serverCount) {
     options.add("-XX:ActiveProcessorCount=" + getProcessorCount(role));
     if (isOversubscribed() && (role == NodeRole.SERVER || coreCount <= 2)) {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms16m"));
+      // Only Linux has this option, and huge pages would add megabytes to each process.
+      options.addAll(List.of("-XX:+IgnoreUnrecognizedVMOptions", "-XX:-UseTransparentHugePages"));
     }
     if (isLarge()) {
       // Relocation to a random address gives each process a private copy of the class archive.

@@ -21,7 +21,7 @@ public record LookupSettings(
     int warmUpLookups,
     boolean datagrams) {
   public static final LookupSettings DEFAULTS =
-      new LookupSettings(0, LookupTransport.IO_URING, true, new ByteSize(64L << 20), 20_000);
+      new LookupSettings(0, LookupTransport.IO_URING, true, new ByteSize(64L << 20), 8000);
 
   /** Creates settings with datagrams. */
   public LookupSettings(

@@ -25,6 +25,7 @@ import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.TokenAuthorizer;
 import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.lookup.system.CompilerThreads;
 import io.flipstore.server.lookup.system.DirectFiles;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +37,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -70,6 +72,9 @@ final class WarmUp {
   private static final int OVERLOAD_REQUEST_COUNT = 10;
 
   private static final long OVERLOAD_CLOCK_STEP_NANOS = 1_000_000;
+
+  /** Of each wait. Lookups that are sent while their code is being compiled only waste CPU time. */
+  private static final Duration COMPILER_TIMEOUT = Duration.ofMillis(500);
 
   /** Longer than a load signal lasts. */
   private static final long RECOVERY_NANOS = 3_000_000_000L;
@@ -181,12 +186,11 @@ final class WarmUp {
               createVersion(DIRECT_IO_VERSION, direct)));
       connection.sendFrames(new Hello(token, /* acceptsPending= */ true)::writeFrame);
       connection.receiveFrame();
-      for (int sent = 0; sent < lookupCount; ) {
+      int datagramCount = server.acceptsDatagrams() ? lookupCount - lookupCount / 10 : 0;
+      for (int sent = datagramCount; sent < lookupCount; ) {
         sent += exchangeBatch(connection);
       }
-      if (server.acceptsDatagrams()) {
-        exchangeDatagrams(connection, address, lookupCount);
-      }
+      exchangeDatagrams(connection, address, datagramCount);
     }
   }
 
@@ -240,6 +244,7 @@ final class WarmUp {
           clockOffsetNanos.addAndGet(RECOVERY_NANOS);
           clients.removeFirst().close();
           changeTicketKeys();
+          CompilerThreads.waitUntilIdle(COMPILER_TIMEOUT);
         } else {
           sent += exchangeRequests(clients, 1, 1);
         }

@@ -18,7 +18,7 @@ class WarmUpTest {
         WarmUp.runLookups(
             new LookupSettings(1, transport, false, new ByteSize(1 << 20), lookupCount));
 
-    assertThat(statistics.packets.getReceivedCount()).isGreaterThan(lookupCount * 9 / 10);
-    assertThat(statistics.getLookupCount()).isGreaterThan(2L * lookupCount * 9 / 10);
+    assertThat(statistics.packets.getReceivedCount()).isGreaterThan(lookupCount * 8 / 10);
+    assertThat(statistics.getLookupCount()).isGreaterThan(lookupCount * 9 / 10);
   }
 }

@@ -12,16 +12,16 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The threads of HotSpot's optimizing compiler, for which the JVM has no API. Without Linux's
- * {@code /proc}, there are none. See journal/warm-start.md.
+ * The threads of HotSpot's compilers, for which the JVM has no API. Without Linux's {@code /proc},
+ * there are none. See journal/warm-start.md.
  */
 public final class CompilerThreads {
   private static final String TASK_DIRECTORY = "/proc/self/task";
 
-  /** Linux keeps 15 characters of a thread's name. */
-  private static final String NAME = "(C2 CompilerThre)";
+  /** Linux keeps 15 characters of a thread's name, which starts with "C1" or "C2". */
+  private static final String NAME = " CompilerThre)";
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private CompilerThreads() {}
 

@@ -12,12 +12,13 @@ import org.junit.jupiter.api.condition.OS;
 class CompilerThreadsTest {
   /** HotSpot does not promise its thread names, so a new JDK could turn the wait off silently. */
   @Test
-  void findsTheOptimizingCompilerIfTheJvmHasOne() {
+  void findsTheThreadsOfEachCompiler() {
     String maxLevel =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
             .getVMOption("TieredStopAtLevel")
             .getValue();
 
-    assertThat(CompilerThreads.listThreadIds().isEmpty()).isEqualTo(!maxLevel.equals("4"));
+    assertThat(CompilerThreads.listThreadIds())
+        .hasSizeGreaterThanOrEqualTo(maxLevel.equals("4") ? 2 : 1);
   }
 }

@@ -19,8 +19,6 @@ public final class CongestionDetector {
   /** A device that is still slow when this share of its load has left has no queue. */
   private static final double DRAINED_SHARE = 0.9;
 
-  private static final double LOAD_DECREASE_FACTOR = 0.8;
-
   /** A batch waits behind its own keys, so only a much longer wait is a sign of congestion. */
   private static final int BATCH_WAIT_DIVISOR = 64;
 
@@ -75,13 +73,18 @@ public final class CongestionDetector {
     }
   }
 
+  /** Records that a read could have ended in {@code latencyNanos} during the current interval. */
+  public void recordLatencyBound(long latencyNanos) {
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+  }
+
   private void finishInterval(long nowNanos) {
     if (minReadNanos < baseReadNanos || signal.getShare(nowNanos) > DRAINED_SHARE) {
       baseReadNanos = minReadNanos;
     }
     boolean isCongested = minLatencyNanos > baseReadNanos + baseReadNanos / 2 + TARGET_NANOS;
     if (isCongested) {
-      signal.setShare(1 - (1 - signal.getShare(nowNanos)) * LOAD_DECREASE_FACTOR, nowNanos);
+      signal.raiseShare(nowNanos);
     }
     if (isCongested || wasAlwaysBacklogged) {
       // The lower of two samples, because one of them may include a pause.

@@ -11,6 +11,7 @@ public final class LoadSignal {
   /** The time in which the share falls from 1 to 0. */
   private static final double RECOVERY_NANOS = 2e9;
 
+  private static final double LOAD_DECREASE_FACTOR = 0.8;
   private static final int SCALE = 0xFFFF;
 
   private double share;
@@ -23,6 +24,11 @@ public final class LoadSignal {
   public void setShare(double newShare, long nowNanos) {
     share = newShare;
     updateNanos = nowNanos;
+  }
+
+  /** Asks for a fifth less than the load that the present share leaves. */
+  public void raiseShare(long nowNanos) {
+    setShare(1 - (1 - getShare(nowNanos)) * LOAD_DECREASE_FACTOR, nowNanos);
   }
 
   public void writeFrame(ByteBuf out, long nowNanos) {

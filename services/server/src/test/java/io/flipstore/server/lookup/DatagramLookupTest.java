@@ -360,16 +360,15 @@ class DatagramLookupTest {
   }
 
   @Test
-  void stalledLoopCountsItsOverflowAndRefusesExpiredLookups() throws Exception {
+  void stalledLoopCountsItsOverflowAndDropsExpiredLookups() throws Exception {
     assumeTrue(transport != LookupTransport.NIO);
     startServer(new InetSocketAddress(LOOPBACK, 0), 1, true);
     Semaphore stall = new Semaphore(0);
     authorizationHook = stall::acquireUninterruptibly;
-    byte[] expired;
     try {
       client.sendPacket(client.sealRequest(out -> Frames.writeHeader(out, FrameType.PING, 0, 0)));
       await().until(stall::hasQueuedThreads);
-      expired =
+      byte[] expired =
           client.sealRequest(out ->
               Frames.writeTimedLookup(
                   out, 1, 1, BUILD_ID, new byte[1], 1_000_000, 1_000_000, Lane.INTERACTIVE));
@@ -385,7 +384,7 @@ class DatagramLookupTest {
     }
 
     client.receivePacket();
-    assertThat(getErrorCode(receiveFrames(expired, 1).get(1))).isEqualTo(ErrorCode.OVERLOADED);
+    await().until(() -> countDrops(DropReason.EXPIRED) == 1);
     assertThat(server.getStatistics().getDiskReadCount()).isZero();
     await()
         .until(() -> {

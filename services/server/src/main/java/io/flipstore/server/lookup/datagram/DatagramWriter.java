@@ -23,7 +23,7 @@ public final class DatagramWriter {
   private final ByteBuf frames =
       Unpooled.wrappedBuffer(new byte[Datagrams.MAX_REPLY_FRAME_BYTES]).clear();
 
-  /** The highest of the loop's disks. */
+  /** The highest of the loop's disks and its socket's backlog. */
   private final LoadSignal load = new LoadSignal();
 
   /** The time of the last request or disk read, at which replies report the load. */

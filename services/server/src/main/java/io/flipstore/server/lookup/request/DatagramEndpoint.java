@@ -6,6 +6,7 @@ import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.ProtocolException;
+import io.flipstore.server.lookup.datagram.BacklogDetector;
 import io.flipstore.server.lookup.datagram.ClientSession;
 import io.flipstore.server.lookup.datagram.DatagramWriter;
 import io.flipstore.server.lookup.datagram.RequestAuthenticator;
@@ -23,6 +24,7 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
   private final PacketSocket[] sockets;
   private final RequestAuthenticator authenticator;
   private final DatagramWriter writer;
+  private final BacklogDetector backlog = new BacklogDetector();
   private final ScratchBuffer frames = new ScratchBuffer(Datagrams.MAX_BYTES);
   private final ArrayDeque<DatagramRequester> pool = new ArrayDeque<>();
 
@@ -40,11 +42,15 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
   @Override
   public void handlePacket(byte[] packet, int length, PacketSocket.Peer peer, long waitNanos) {
     long nowNanos = shared.clock.getAsLong();
+    if (!backlog.admitPacket(waitNanos, nowNanos)) {
+      shared.statistics.packets.recordDrops(DropReason.OVERLOADED, 1);
+      return;
+    }
     ClientSession session = authenticator.openRequest(packet, length, peer, frames, nowNanos);
     if (session == null) {
       return;
     }
-    writer.updateLoad(0, nowNanos);
+    writer.updateLoad(backlog.getLoadShare(nowNanos), nowNanos);
     ReadableTables tables = shared.endpoint.authorizer().findReadableTables(session.tokenHash);
     DatagramRequester requester =
         pool.isEmpty() ? new DatagramRequester(writer, pool) : pool.removeLast();
@@ -66,6 +72,7 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
 
   @Override
   public void finishBatch() {
+    backlog.finishBatch();
     flushReplies();
   }
 
@@ -83,6 +90,11 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
     }
   }
 
+  private long readTimeoutNanos() {
+    var _ = Frames.getLookupKeyLength(frames, frames.readerIndex()); // Checks the frame's size.
+    return Frames.getLookupTimeoutNanos(frames, frames.readerIndex());
+  }
+
   private void handleFrames(DatagramRequester requester, long arrivalNanos, long nowNanos) {
     while (frames.isReadable()) {
       int frameSize = Frames.getCompleteFrameSize(frames, Datagrams.MAX_REQUEST_FRAME_BYTES);
@@ -91,7 +103,13 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
       }
       FrameType type = Frames.getType(frames, frames.readerIndex());
       switch (type) {
-        case TIMED_LOOKUP -> worker.startLookups(requester, frames, arrivalNanos, nowNanos);
+        case TIMED_LOOKUP -> {
+          if (nowNanos - arrivalNanos <= readTimeoutNanos()) {
+            worker.startLookups(requester, frames, arrivalNanos, nowNanos);
+          } else if (!frames.skipBytes(frameSize).isReadable()) {
+            shared.statistics.packets.recordDrops(DropReason.EXPIRED, 1);
+          }
+        }
         case PING -> {
           requester.writeEmptyFrame(
               FrameType.PONG, Frames.getRequestId(frames, frames.readerIndex()));

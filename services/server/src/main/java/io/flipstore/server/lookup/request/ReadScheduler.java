@@ -25,6 +25,7 @@ public final class ReadScheduler implements DiskReader.Listener {
   /** Deep enough to saturate a disk; more would only move the queue where it is not fair. */
   public static final int SLOT_COUNT = 64;
 
+  private static final long MIN_GAP_NANOS = 1_000_000;
   private static final int BATCH_SLOT_COUNT = SLOT_COUNT / 2;
   private static final int SLOT_BYTES = PartitionIndex.ALIGNMENT_BYTES;
   private static final byte[] EMPTY_SLOT = new byte[SLOT_BYTES];
@@ -53,6 +54,11 @@ public final class ReadScheduler implements DiskReader.Listener {
   private int runningBatchReadCount;
   private boolean isDispatching;
 
+  // The last admission or completion, and the last period without one. See journal/cpu-overload.md.
+  private long lastEventNanos;
+  private long gapNanos;
+  private long gapEndNanos;
+
   ReadScheduler(
       Listener listener,
       LongSupplier clock,
@@ -73,6 +79,7 @@ public final class ReadScheduler implements DiskReader.Listener {
 
   /** Starts, queues or refuses the first read of a lookup. */
   void admitRead(DiskRead read, long nowNanos) {
+    recordEvent(nowNanos);
     read.admissionNanos = nowNanos;
     read.requester.pendingLookupCount++;
     read.requester.reportLoad(congestion.getSignal(), nowNanos);
@@ -111,6 +118,7 @@ public final class ReadScheduler implements DiskReader.Listener {
   @Override
   public void completeRead(DiskRead read, @Nullable IOException failure) {
     long nowNanos = clock.getAsLong();
+    recordEvent(nowNanos);
     Requester requester = read.requester;
     read.partition.endRead();
     requester.runningReadCount--;
@@ -136,10 +144,25 @@ public final class ReadScheduler implements DiskReader.Listener {
       finishLookup(read);
     }
     dispatchReads(nowNanos);
+    if (isIdle()) {
+      congestion.recordLatencyBound(0); // A queue that empties is no standing queue.
+    }
+  }
+
+  private void recordEvent(long nowNanos) {
+    if (nowNanos - lastEventNanos > MIN_GAP_NANOS) {
+      gapNanos = nowNanos - lastEventNanos;
+      gapEndNanos = nowNanos;
+    }
+    lastEventNanos = nowNanos;
   }
 
   private void recordLookup(DiskRead read, long nowNanos) {
     if (read.lane != Lane.LARGE_VALUE) {
+      if (read.admissionNanos < gapEndNanos) {
+        // The loop may have been descheduled, and the read may have ended at the start of the gap.
+        congestion.recordLatencyBound(nowNanos - read.admissionNanos - gapNanos);
+      }
       // With the wait in the socket's buffer, one pause of the loop would look like a queue.
       congestion.recordRead(
           read.lane, read.admissionNanos, read.startNanos, isBacklogged(), nowNanos);

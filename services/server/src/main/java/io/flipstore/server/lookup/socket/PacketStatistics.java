@@ -11,6 +11,10 @@ public final class PacketStatistics {
   public enum DropReason {
     /** The socket's receive buffer was full. */
     RECEIVE_BUFFER,
+    /** The loop is short of CPU time, and the packet has waited long in the receive buffer. */
+    OVERLOADED,
+    /** The timeout of its lookups passed in the receive buffer. */
+    EXPIRED,
     OVERSIZED,
     MALFORMED,
     /** The ticket's key is unknown, or the ticket fails authentication. */

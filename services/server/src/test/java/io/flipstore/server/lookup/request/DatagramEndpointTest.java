@@ -281,11 +281,7 @@ class DatagramEndpointTest {
   @Test
   void pauseOfTheLoopRaisesNoLoad() throws IOException {
     for (int fastReadCount = 20; fastReadCount < 40; fastReadCount++) {
-      for (int count = 0; count < fastReadCount; count++) {
-        nowMillis++;
-        client.sendLookups(1);
-        completeReads(1);
-      }
+      sendFastLookups(fastReadCount);
       nowMillis += 30;
       for (int waitMillis = 30; waitMillis > 10; waitMillis--) {
         byte[] request = client.sealRequest(createLookups(1));
@@ -295,6 +291,74 @@ class DatagramEndpointTest {
     }
 
     assertThat(client.getReplyTypes()).containsOnly(FrameType.VALUE);
+  }
+
+  @Test
+  void loopThatIsDescheduledDuringEveryReadRaisesNoLoad() throws IOException {
+    sendFastLookups(20);
+    client.sendLookups(1, 2, 3);
+    for (int round = 0; round < 100; round++) {
+      nowMillis += 6;
+      client.sendLookups(1, 2, 3);
+      completeOldestReads(3);
+    }
+
+    assertThat(client.getReplyTypes()).containsOnly(FrameType.VALUE);
+  }
+
+  @Test
+  void shortStallsOfTheDiskRaiseNoLoad() throws IOException {
+    sendFastLookups(20);
+    for (int round = 0; round < 20; round++) {
+      for (int count = 0; count < 20; count++) {
+        client.sendLookups(1);
+        nowMillis++;
+      }
+      for (int count = 0; count < 20; count++) {
+        completeOldestReads(1);
+        nowMillis += count % 2;
+      }
+    }
+
+    assertThat(client.getReplyTypes()).containsOnly(FrameType.VALUE);
+  }
+
+  private void sendFastLookups(int lookupCount) throws IOException {
+    for (int count = 0; count < lookupCount; count++) {
+      nowMillis++;
+      client.sendLookups(1);
+      completeReads(1);
+    }
+  }
+
+  @Test
+  void standingQueueInTheSocketRaisesTheLoadAndDropsOldPackets() {
+    ByteBuf ping = Unpooled.buffer();
+    Frames.writeHeader(ping, FrameType.PING, 1, 0);
+    for (int waitMillis = 10; waitMillis < 500; waitMillis++, nowMillis++) {
+      byte[] request = client.sealRequest(ByteBufUtil.getBytes(ping));
+      endpoint.handlePacket(request, request.length, client, MILLISECONDS.toNanos(waitMillis));
+    }
+    endpoint.finishBatch();
+    client.replies.clear();
+
+    client.deliverPacket(client.sealRequest(ByteBufUtil.getBytes(ping)));
+
+    assertThat(client.getReplyTypes()).containsExactly(FrameType.LOAD, FrameType.PONG);
+    assertThat(shared.statistics.packets.getDropCount(DropReason.OVERLOADED)).isGreaterThan(300);
+  }
+
+  @Test
+  void lookupWhoseTimeoutHasPassedGetsNoReadAndNoReply() {
+    byte[] request = client.sealRequest(createLookups(1, 2));
+
+    endpoint.handlePacket(
+        request, request.length, client, MILLISECONDS.toNanos(TIMEOUT_MILLIS + 1));
+    endpoint.finishBatch();
+
+    assertThat(runningReads).isEmpty();
+    assertThat(client.replies).isEmpty();
+    assertThat(shared.statistics.packets.getDropCount(DropReason.EXPIRED)).isOne();
   }
 
   private static byte[] createKey(int keyIndex) {

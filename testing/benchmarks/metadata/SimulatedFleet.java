@@ -185,7 +185,7 @@ public final class SimulatedFleet {
       long revision = view.routing().revision();
       return new Heartbeat(identity, ++sequence, false, revision, view.digests(), revision,
           new ServerResources(0, 1L << 40, 1L << 30, 0, 0, 0, 0, List.of(), null),
-          builds.values().stream().map(Build::report).toList(), versions, false, false, ProcessStatus.UNKNOWN, false);
+          builds.values().stream().map(Build::report).toList(), versions, false, false, ProcessStatus.UNKNOWN, false, null);
     }
   }
 }

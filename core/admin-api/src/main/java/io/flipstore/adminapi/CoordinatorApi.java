@@ -34,6 +34,7 @@ public final class CoordinatorApi {
   public static final String HEARTBEAT_DELTA_PATH = "/v1/heartbeat/delta";
   public static final String LOOKUP_REPORTS_PATH = "/v1/lookup-reports";
   public static final String STATUS_PATH = "/v1/status";
+  public static final String TOP_PATH = "/v1/top/";
   public static final String COORDINATOR_PATH = "/v1/coordinator";
   public static final String COORDINATORS_PATH = "/v1/coordinators";
   public static final String PUBLISH_PATH = "/v1/publish";

@@ -28,6 +28,8 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.TopDimension;
+import io.flipstore.adminapi.status.TopReport;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
@@ -140,6 +142,11 @@ public final class CoordinatorClient {
 
   public ClusterStatus getStatus() {
     return callLeader(CoordinatorApi.STATUS_PATH, null, ClusterStatus.class);
+  }
+
+  /** Returns the busiest of the last minute. Keys need the admin right. */
+  public TopReport getTop(TopDimension by) {
+    return callLeader(CoordinatorApi.TOP_PATH + by, null, TopReport.class);
   }
 
   /** Returns the table with its version history. */

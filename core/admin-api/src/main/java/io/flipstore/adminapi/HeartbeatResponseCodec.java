@@ -72,6 +72,7 @@ public final class HeartbeatResponseCodec {
         response.leases(),
         response.usesTransferTurns(),
         response.nextHeartbeatDelayMillis(),
-        response.ticketKeys());
+        response.ticketKeys(),
+        response.rateShares());
   }
 }

@@ -24,6 +24,7 @@ import io.flipstore.coordinator.latency.SwapLatencyRecorder;
 import io.flipstore.coordinator.leader.CoordinatorPoller;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.LoopMetrics;
+import io.flipstore.coordinator.traffic.FleetTraffic;
 import io.flipstore.coordinator.zookeeper.EmbeddedZooKeeper;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.reconciler.SwapSettings;
@@ -285,7 +286,8 @@ final class RoleRunner implements RoleSource {
               new PublishService(loop, blobStore, deleter),
               new BucketPurger(loop, blobStore, bucket, deleter),
               recorder,
-              swapLatency);
+              swapLatency,
+              new FleetTraffic(() -> System.nanoTime() / 1_000_000));
       LOG.info("Started the term of epoch {}", store.getEpoch());
       try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
         loop.runCycles(

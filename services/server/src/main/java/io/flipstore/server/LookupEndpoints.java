@@ -5,7 +5,6 @@ import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.NodeContext;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
-import io.flipstore.server.lookup.endpoint.ReadAuthorizer;
 import io.flipstore.server.lookup.endpoint.TokenAuthorizer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,9 +26,7 @@ final class LookupEndpoints {
             /* acceptsReports= */ true,
             /* issuesTickets= */ true),
         node.findCertificate().map(HostCertificate::createNettyContext).orElse(null),
-        node.isLookupTokenRequired()
-            ? new TokenAuthorizer(node.getTokenStore())
-            : ReadAuthorizer.ALLOW_ALL,
+        new TokenAuthorizer(node.getTokenStore(), node.isLookupTokenRequired()),
         ticketKeys);
   }
 }

@@ -1,6 +1,7 @@
 package io.flipstore.server;
 
 import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BlobStore;
@@ -158,7 +159,7 @@ public final class Server implements AutoCloseable {
           () -> createIdentity(node, zone, addresses, incarnation, diskId, copyIds, ioSupport);
       heartbeats =
           new HeartbeatLoop(
-              sender,
+              heartbeat -> applyRateShares(sender.sendHeartbeat(heartbeat)),
               new HeartbeatFactory(
                   node, identity, state, routingStore, lookupServer, resources, canary),
               state,
@@ -196,6 +197,11 @@ public final class Server implements AutoCloseable {
     } finally {
       closeResources();
     }
+  }
+
+  private HeartbeatResponse applyRateShares(HeartbeatResponse response) {
+    lookupServer.getTrafficAccounts().callers.setRateShares(response.rateShares());
+    return response;
   }
 
   private void startHttpService(

@@ -12,6 +12,7 @@ import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.socket.PacketStatistics;
 import io.flipstore.server.lookup.socket.PacketStatistics.DropReason;
 import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.lookup.traffic.TrafficAccounts;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.TransferContext;
@@ -61,6 +62,24 @@ final class ServerMetrics {
         })
         .register(registry);
     addDatagramMetrics(server);
+    addTrafficMetrics(server);
+  }
+
+  private void addTrafficMetrics(LookupServer server) {
+    TrafficAccounts traffic = server.getTrafficAccounts();
+    metrics.addCounters(
+        "caller_lookups_total", "Lookups by token name.", "caller", traffic::getCallerTotals);
+    metrics.addCounters(
+        "caller_rate_limited_total",
+        "Lookups refused for their token's rate.",
+        "caller",
+        traffic::getRefusedTotals);
+    metrics.addCounters(
+        "table_lookups_total", "Lookups by table.", "table", traffic::getTableTotals);
+    metrics.addGauge(
+        "batch_limit_keys_per_second",
+        "Rate left to batch callers while there are interactive lookups.",
+        server.getBatchPacer()::getKeysPerSecond);
   }
 
   private void addDatagramMetrics(LookupServer server) {

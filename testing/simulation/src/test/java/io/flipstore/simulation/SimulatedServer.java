@@ -303,7 +303,8 @@ final class SimulatedServer {
         false,
         hasUnscannedDisk,
         new ProcessStatus("unknown", isCertificateExpired, null, maxFeatureLevel),
-        acceptsDatagrams);
+        acceptsDatagrams,
+        null);
   }
 
   private void applyReply(Reply reply, long sentNanos, long sentMillis) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     no witness of it
  * @param hasUnscannedDisk whether an unavailable disk may hold builds that {@code builds} lacks
  * @param acceptsDatagrams whether the server has bound its datagram port
+ * @param traffic null if it had no lookups, and from release 0.4.0
  */
 public record Heartbeat(
     ServerIdentity identity,
@@ -35,12 +36,25 @@ public record Heartbeat(
     boolean isRoutingUnstored,
     boolean hasUnscannedDisk,
     ProcessStatus process,
-    boolean acceptsDatagrams) {
+    boolean acceptsDatagrams,
+    @Nullable TrafficReport traffic) {
   public Heartbeat {
     process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN);
   }
 
+  /** Returns a copy without users' keys, which may be kept. */
+  public Heartbeat withoutTraffic() {
+    return copyWith(routingDigests, builds, null);
+  }
+
   Heartbeat withInventory(@Nullable List<Long> newDigests, List<BuildReport> newBuilds) {
+    return copyWith(newDigests, newBuilds, traffic);
+  }
+
+  private Heartbeat copyWith(
+      @Nullable List<Long> newDigests,
+      List<BuildReport> newBuilds,
+      @Nullable TrafficReport newTraffic) {
     return new Heartbeat(
         identity,
         sequence,
@@ -54,6 +68,7 @@ public record Heartbeat(
         isRoutingUnstored,
         hasUnscannedDisk,
         process,
-        acceptsDatagrams);
+        acceptsDatagrams,
+        newTraffic);
   }
 }

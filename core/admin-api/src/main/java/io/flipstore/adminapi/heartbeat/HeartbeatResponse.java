@@ -2,6 +2,8 @@ package io.flipstore.adminapi.heartbeat;
 
 import io.flipstore.protocol.datagram.TicketKeys;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param usesTransferTurns whether the server transfers only in its replica group's turn
  * @param ticketKeys null in a rejection, and if a coordinator of release 0.4.0 made or relayed the
  *     response; the server then keeps its keys
+ * @param rateShares the keys per second that this server may admit for each caller that is over its
+ *     rate, by token name
  */
 public record HeartbeatResponse(
     @Nullable String rejection,
@@ -21,7 +25,31 @@ public record HeartbeatResponse(
     List<Lease> leases,
     boolean usesTransferTurns,
     long nextHeartbeatDelayMillis,
-    @Nullable TicketKeys ticketKeys) {
+    @Nullable TicketKeys ticketKeys,
+    Map<String, Double> rateShares) {
+
+  public HeartbeatResponse {
+    rateShares = Objects.requireNonNullElse(rateShares, Map.of());
+  }
+
+  /** Creates a response without rate shares. */
+  public HeartbeatResponse(
+      @Nullable String rejection,
+      List<byte[]> routingUpdates,
+      List<Lease> leases,
+      boolean usesTransferTurns,
+      long nextHeartbeatDelayMillis,
+      @Nullable TicketKeys ticketKeys) {
+    this(
+        rejection,
+        routingUpdates,
+        leases,
+        usesTransferTurns,
+        nextHeartbeatDelayMillis,
+        ticketKeys,
+        Map.of());
+  }
+
   /** Creates a response without ticket keys. */
   public HeartbeatResponse(
       @Nullable String rejection,
@@ -30,5 +58,16 @@ public record HeartbeatResponse(
       boolean usesTransferTurns,
       long nextHeartbeatDelayMillis) {
     this(rejection, routingUpdates, leases, usesTransferTurns, nextHeartbeatDelayMillis, null);
+  }
+
+  public HeartbeatResponse withRateShares(Map<String, Double> shares) {
+    return new HeartbeatResponse(
+        rejection,
+        routingUpdates,
+        leases,
+        usesTransferTurns,
+        nextHeartbeatDelayMillis,
+        ticketKeys,
+        shares);
   }
 }

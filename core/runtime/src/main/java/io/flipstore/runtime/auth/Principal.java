@@ -1,6 +1,7 @@
 package io.flipstore.runtime.auth;
 
 import io.flipstore.protocol.Limits;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -44,6 +45,11 @@ public record Principal(String name, String sha256, List<Right> rights, List<Str
    */
   public boolean hasRight(Right right) {
     return hasRight(right, ALL_TABLES);
+  }
+
+  /** Returns the secret with which a proxy sends lookups on this token's behalf. */
+  public long getCallerId() {
+    return HexFormat.fromHexDigitsToLong(sha256, 0, 2 * Long.BYTES);
   }
 
   @Override

@@ -13,19 +13,33 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The contents of a tokens file: the hashes and rights of the accepted tokens. Immutable. */
+/**
+ * The contents of a tokens file: the hashes, rights and limits of the accepted tokens. Immutable.
+ */
 public final class TokenSet {
-  public static final TokenSet EMPTY = new TokenSet(List.of());
+  public static final TokenSet EMPTY = new TokenSet(List.of(), Map.of());
 
   private static final int FORMAT_VERSION = 1;
   private static final int TOKEN_BYTES = 32;
 
-  private final Map<String, Principal> principalsByHash = new LinkedHashMap<>();
+  /** An element of the list {@code limits}. Release 0.4.0 would reject such fields in a token. */
+  private record LimitsEntry(String name, Priority priority, @Nullable Long maxKeysPerSecond) {
+    LimitsEntry {
+      Objects.requireNonNull(name, "name is required");
+      priority = new TokenLimits(priority, maxKeysPerSecond).priority();
+    }
+  }
 
-  private TokenSet(List<Principal> principals) {
+  private final Map<String, Principal> principalsByHash = new LinkedHashMap<>();
+  private final Map<String, TokenLimits> limitsByName;
+
+  private TokenSet(List<Principal> principals, Map<String, TokenLimits> limits) {
     Set<String> names = new HashSet<>();
     for (Principal principal : principals) {
       if (!names.add(principal.name())
@@ -33,6 +47,10 @@ public final class TokenSet {
         throw new ConfigurationException("Token '" + principal.name() + "' already exists");
       }
     }
+    limitsByName = new TreeMap<>(limits);
+    // The entry of a token that was removed by hand must not keep that revocation from loading.
+    limitsByName.keySet().retainAll(names);
+    limitsByName.values().removeIf(TokenLimits.NONE::equals);
   }
 
   public static TokenSet load(Path file) {
@@ -43,7 +61,12 @@ public final class TokenSet {
           "Unsupported format_version in %s: expected %d, found %d"
               .formatted(file, FORMAT_VERSION, formatVersion));
     }
-    return new TokenSet(List.of(document.getValue("tokens", Principal[].class)));
+    Map<String, TokenLimits> limits = new TreeMap<>();
+    for (LimitsEntry entry :
+        document.findValue("limits", LimitsEntry[].class).orElse(new LimitsEntry[0])) {
+      limits.put(entry.name(), new TokenLimits(entry.priority(), entry.maxKeysPerSecond()));
+    }
+    return new TokenSet(List.of(document.getValue("tokens", Principal[].class)), limits);
   }
 
   /** Returns a new token of 256 random bits, for which an unsalted hash is sufficient. */
@@ -67,26 +90,46 @@ public final class TokenSet {
     return List.copyOf(principalsByHash.values());
   }
 
+  public TokenLimits getLimits(String name) {
+    return limitsByName.getOrDefault(name, TokenLimits.NONE);
+  }
+
+  public TokenSet withLimits(String name, TokenLimits limits) {
+    checkTokenExists(name);
+    Map<String, TokenLimits> updated = new TreeMap<>(limitsByName);
+    updated.put(name, limits);
+    return new TokenSet(getPrincipals(), updated);
+  }
+
   public TokenSet withToken(String name, String token, List<Right> rights, List<String> tables) {
     List<Principal> principals = new ArrayList<>(principalsByHash.values());
     principals.add(new Principal(name, hashToken(token), rights, tables));
-    return new TokenSet(principals);
+    return new TokenSet(principals, limitsByName);
   }
 
   public TokenSet withoutToken(String name) {
-    List<Principal> principals = new ArrayList<>(principalsByHash.values());
-    if (!principals.removeIf(principal -> principal.name().equals(name))) {
+    checkTokenExists(name);
+    return new TokenSet(
+        getPrincipals().stream().filter(principal -> !principal.name().equals(name)).toList(),
+        limitsByName);
+  }
+
+  private void checkTokenExists(String name) {
+    if (getPrincipals().stream().noneMatch(principal -> principal.name().equals(name))) {
       throw new ConfigurationException(
-          "Unknown token '" + name + "': expected one of " + principals);
+          "Unknown token '" + name + "': expected one of " + getPrincipals());
     }
-    return new TokenSet(principals);
   }
 
   public void write(Path file) throws IOException {
-    Configuration.createEmpty()
-        .withSetting("format_version", FORMAT_VERSION)
-        .withSetting("tokens", getPrincipals())
-        .write(file);
+    Configuration document =
+        Configuration.createEmpty()
+            .withSetting("format_version", FORMAT_VERSION)
+            .withSetting("tokens", getPrincipals());
+    List<LimitsEntry> entries = new ArrayList<>();
+    limitsByName.forEach((name, limits) ->
+        entries.add(new LimitsEntry(name, limits.priority(), limits.maxKeysPerSecond())));
+    (entries.isEmpty() ? document : document.withSetting("limits", entries)).write(file);
   }
 
   /** Returns the SHA-256 of {@code token}, in hexadecimal. */

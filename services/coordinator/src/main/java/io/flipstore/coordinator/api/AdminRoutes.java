@@ -180,6 +180,7 @@ final class AdminRoutes {
   private DropResult dropTable(Exchange exchange) throws Exception {
     Change change = createTableChange(exchange, "drop", Map.of());
     runCommand(exchange, change, Reconciler::dropTable);
+    leader.requireTerm().traffic().eraseKeys(change.target());
     leader
         .requireTerm()
         .recorder()
@@ -242,6 +243,7 @@ final class AdminRoutes {
             },
             _ -> new PurgeResult(List.of()));
     leader.requireTerm().purger().restartPurge(change.target());
+    leader.requireTerm().traffic().eraseKeys(change.target());
     leader.confirmTable(change.target(), "has barred its old builds");
     return result;
   }

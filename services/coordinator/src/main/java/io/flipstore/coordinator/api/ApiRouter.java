@@ -35,6 +35,7 @@ public final class ApiRouter {
     AuditLog audit =
         new AuditLog(context.getDataDirectory(), () -> roles.findOtherLeader().isPresent());
     new HeartbeatRoute(leader).addTo(router);
+    new TopRoute(leader).addTo(router);
     new LatencyRoutes(roles, history).addTo(router);
     new StatusRoutes(leader, roles, CoordinatorClient.create(context.getConfiguration()))
         .addTo(router);

@@ -5,8 +5,10 @@ import io.flipstore.adminapi.HeartbeatResponseCodec;
 import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.runtime.auth.Right;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The route on which servers report their state and receive routing and leases. */
@@ -40,8 +43,7 @@ final class HeartbeatRoute {
     Heartbeat heartbeat = exchange.readJson(Heartbeat.class, Exchange.MAX_NODE_BODY_BYTES);
     checkHeartbeat(heartbeat);
     if (!relayHeartbeat(exchange, CoordinatorApi.HEARTBEAT_PATH, heartbeat)) {
-      HeartbeatResponseCodec.sendResponse(
-          exchange, leader.requireTerm().loop().processHeartbeat(heartbeat));
+      answerHeartbeat(exchange, heartbeat, LeaderLoop::processHeartbeat);
     }
   }
 
@@ -51,9 +53,29 @@ final class HeartbeatRoute {
     requireFields("delta", delta.changes());
     checkHeartbeat(delta.changes());
     if (!relayHeartbeat(exchange, CoordinatorApi.HEARTBEAT_DELTA_PATH, delta)) {
-      HeartbeatResponseCodec.sendResponse(
-          exchange, leader.requireTerm().loop().processDelta(delta));
+      answerHeartbeat(
+          exchange,
+          delta.changes(),
+          (loop, changes) -> loop.processDelta(new HeartbeatDelta(delta.baseSequence(), changes)));
     }
+  }
+
+  /**
+   * {@code processor} never sees the traffic, because the loop keeps each server's last heartbeat.
+   */
+  private void answerHeartbeat(
+      Exchange exchange,
+      Heartbeat heartbeat,
+      BiFunction<LeaderLoop, Heartbeat, HeartbeatResponse> processor)
+      throws IOException {
+    LeaderTerm term = leader.requireTerm();
+    HeartbeatResponse response = processor.apply(term.loop(), heartbeat.withoutTraffic());
+    if (response.rejection() == null) {
+      response =
+          response.withRateShares(
+              term.traffic().exchangeReport(heartbeat.identity().id(), heartbeat.traffic()));
+    }
+    HeartbeatResponseCodec.sendResponse(exchange, response);
   }
 
   /**

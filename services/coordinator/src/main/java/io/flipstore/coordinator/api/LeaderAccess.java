@@ -11,6 +11,7 @@ import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.HttpService;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,11 @@ final class LeaderAccess {
   private static final Duration RELAY_TIMEOUT = Duration.ofMillis(1500);
   private static final int MAX_REQUEST_ID_LENGTH = 64;
   private static final String RELAYED_PARAMETER = "relayed";
+
+  @FunctionalInterface
+  private interface RelaySender {
+    byte[] sendRequest(String address, String target) throws IOException;
+  }
 
   private final RoleSource roles;
   private final ServiceClient client;
@@ -52,15 +58,35 @@ final class LeaderAccess {
    * that token allows, can be relayed. The route has already checked the caller's rights.
    */
   Optional<byte[]> relayRequest(Exchange exchange, String path, @Nullable Object body) {
+    String method = body == null ? "GET" : "POST";
+    return sendToLeader(
+        exchange,
+        path,
+        (address, target) -> client.sendRequest(method, address, target, body, RELAY_TIMEOUT));
+  }
+
+  /** Like {@link #relayRequest}, for a GET that carries the caller's own token. */
+  Optional<byte[]> relayAsCaller(Exchange exchange, String path) {
+    Map<String, String> headers =
+        Map.of("Authorization", exchange.findHeader("Authorization").orElse(""));
+    return sendToLeader(
+        exchange,
+        path,
+        (address, target) -> {
+          try (InputStream body = client.openStream(address, target, headers, RELAY_TIMEOUT)) {
+            return body.readAllBytes();
+          }
+        });
+  }
+
+  private Optional<byte[]> sendToLeader(Exchange exchange, String path, RelaySender sender) {
     Optional<CoordinatorAddress> leader = roles.findOtherLeader();
     if (leader.isEmpty() || exchange.findQueryParameter(RELAYED_PARAMETER).isPresent()) {
       return Optional.empty();
     }
-    String method = body == null ? "GET" : "POST";
     String target = CoordinatorApi.addVersion(path) + "&" + RELAYED_PARAMETER;
     try {
-      return Optional.of(
-          client.sendRequest(method, leader.get().address(), target, body, RELAY_TIMEOUT));
+      return Optional.of(sender.sendRequest(leader.get().address(), target));
     } catch (IOException e) {
       throw new AdminException(
           AdminException.Code.UNAVAILABLE,

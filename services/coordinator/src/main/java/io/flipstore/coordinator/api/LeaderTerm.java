@@ -5,6 +5,7 @@ import io.flipstore.coordinator.bucket.PublishService;
 import io.flipstore.coordinator.bucket.TableRecorder;
 import io.flipstore.coordinator.latency.SwapLatencyRecorder;
 import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.coordinator.traffic.FleetTraffic;
 
 /** The services that exist only while this coordinator leads. */
 public record LeaderTerm(
@@ -12,4 +13,5 @@ public record LeaderTerm(
     PublishService publishes,
     BucketPurger purger,
     TableRecorder recorder,
-    SwapLatencyRecorder swapLatency) {}
+    SwapLatencyRecorder swapLatency,
+    FleetTraffic traffic) {}

@@ -244,7 +244,8 @@ class LeaderLoopTest {
         false,
         false,
         ProcessStatus.UNKNOWN,
-        false);
+        false,
+        null);
   }
 
   private static void failCommit() throws IOException {

@@ -66,7 +66,8 @@ public final class HeartbeatFactory {
         position.isUnstored(),
         inventory.hasUnscannedDisk(),
         process,
-        lookupServer.acceptsDatagrams());
+        lookupServer.acceptsDatagrams(),
+        lookupServer.getTrafficAccounts().drainReport(nowNanos));
   }
 
   private static List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {

@@ -29,6 +29,8 @@ import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.lookup.system.CompilerThreads;
 import io.flipstore.server.lookup.system.IoUring;
+import io.flipstore.server.lookup.traffic.BatchPacer;
+import io.flipstore.server.lookup.traffic.TrafficAccounts;
 import io.flipstore.server.pacing.LoopDelayProbe;
 import io.flipstore.server.pacing.ServerPacer;
 import io.netty.bootstrap.ServerBootstrap;
@@ -228,6 +230,14 @@ public final class LookupServer implements AutoCloseable {
 
   public ClientReports getClientReports() {
     return shared.clientReports;
+  }
+
+  public TrafficAccounts getTrafficAccounts() {
+    return shared.traffic;
+  }
+
+  public BatchPacer getBatchPacer() {
+    return shared.batchPacer;
   }
 
   public LookupStatistics getStatistics() {

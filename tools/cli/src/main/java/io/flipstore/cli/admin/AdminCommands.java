@@ -14,6 +14,7 @@ public final class AdminCommands {
           DatasetCommand.class,
           WaitCommand.class,
           StatusCommand.class,
+          TopCommand.class,
           VersionsCommand.class,
           PolicyCommand.class,
           FreezeCommand.class,

@@ -3,6 +3,7 @@ package io.flipstore.cli.local;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
 import io.flipstore.localcluster.init.ClusterFiles;
+import io.flipstore.runtime.auth.TokenLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +34,7 @@ final class AddClientCommand implements Callable<Integer> {
   @Option(names = "--publisher", description = "It may also build, publish and roll back.")
   private boolean isPublisher;
 
+  @Mixin private TokenLimitOptions limits;
   @Mixin private OutputOptions output;
 
   @Override
@@ -40,7 +42,7 @@ final class AddClientCommand implements Callable<Integer> {
     ClusterFiles files = directory.getClusterFiles();
     Path bundle;
     try {
-      bundle = files.writeScopedBundle(name, tables, isPublisher);
+      bundle = files.writeScopedBundle(name, tables, isPublisher, limits.applyTo(TokenLimits.NONE));
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

@@ -5,7 +5,9 @@ import io.flipstore.cli.TableNameConverter;
 import io.flipstore.cli.UsageException;
 import io.flipstore.localcluster.init.ClusterFiles;
 import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Priority;
 import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.auth.TokenLimits;
 import io.flipstore.runtime.auth.TokenSet;
 import java.io.IOException;
 import java.util.List;
@@ -19,9 +21,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "token", description = "Create, list and revoke tokens.")
+@Command(name = "token", description = "Create, list, update and revoke tokens.")
 final class TokenCommand {
-  record TokenSummary(String name, List<Right> rights, List<String> tables) {}
+  record TokenSummary(
+      String name,
+      List<Right> rights,
+      List<String> tables,
+      Priority priority,
+      @Nullable Long maxKeysPerSecond) {}
 
   static final class CommonOptions {
     @Mixin LocalDirectoryOption directoryOption;
@@ -61,11 +68,15 @@ final class TokenCommand {
               converter = TableNameConverter.class,
               description = "Default: all tables.")
           @Nullable List<String> tables,
+      @Mixin TokenLimitOptions limits,
       @Mixin CommonOptions options)
       throws IOException {
     String token = TokenSet.generateToken();
     List<String> scope = Objects.requireNonNullElse(tables, List.of(Principal.ALL_TABLES));
-    options.updateTokens(tokens -> tokens.withToken(name, token, rights, scope));
+    options.updateTokens(tokens ->
+        tokens
+            .withToken(name, token, rights, scope)
+            .withLimits(name, limits.applyTo(TokenLimits.NONE)));
     options.output.printResult(Map.of("name", name, "token", token), () -> token);
     if (options.output.hasWriteFailed()) {
       options.updateTokens(tokens -> tokens.withoutToken(name));
@@ -81,20 +92,51 @@ final class TokenCommand {
     options.output.printResult(Map.of("revoked", name), () -> "Revoked " + name);
   }
 
-  @Command(name = "list", description = "List the tokens' names and rights.")
+  @Command(name = "update", description = "Change a token's priority or rate.")
+  void updateToken(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin TokenLimitOptions limits,
+      @Option(names = "--unlimited", description = "Remove its --max-keys-per-second.")
+          boolean removesRate,
+      @Mixin CommonOptions options)
+      throws IOException {
+    if (removesRate && limits.hasRate()) {
+      throw new UsageException("--unlimited and --max-keys-per-second exclude each other");
+    }
+    if (!removesRate && !limits.hasRate() && !limits.hasPriority()) {
+      throw new UsageException("Expected --priority, --max-keys-per-second or --unlimited");
+    }
+    options.updateTokens(tokens -> {
+      TokenLimits updated = limits.applyTo(tokens.getLimits(name));
+      return tokens.withLimits(
+          name, removesRate ? new TokenLimits(updated.priority(), null) : updated);
+    });
+    options.output.printResult(Map.of("updated", name), () -> "Updated " + name);
+  }
+
+  @Command(name = "list", description = "List the tokens' names, rights and limits.")
   void listTokens(@Mixin CommonOptions options) {
-    List<TokenSummary> tokens =
-        TokenSet.load(new ClusterFiles(options.directoryOption.directory).getTokensFile())
-            .getPrincipals()
-            .stream()
-            .map(token -> new TokenSummary(token.name(), token.rights(), token.tables()))
+    TokenSet tokens =
+        TokenSet.load(new ClusterFiles(options.directoryOption.directory).getTokensFile());
+    List<TokenSummary> summaries =
+        tokens.getPrincipals().stream()
+            .map(token -> summarizeToken(token, tokens.getLimits(token.name())))
             .toList();
     options.output.printResult(
-        Map.of("tokens", tokens),
-        () ->
-            tokens.stream()
-                .map(token ->
-                    "%-24s %s on %s".formatted(token.name(), token.rights(), token.tables()))
-                .collect(Collectors.joining("\n")));
+        Map.of("tokens", summaries),
+        () -> summaries.stream().map(TokenCommand::formatToken).collect(Collectors.joining("\n")));
+  }
+
+  private static TokenSummary summarizeToken(Principal token, TokenLimits limits) {
+    return new TokenSummary(
+        token.name(), token.rights(), token.tables(), limits.priority(), limits.maxKeysPerSecond());
+  }
+
+  private static String formatToken(TokenSummary token) {
+    return "%-24s %s on %s".formatted(token.name(), token.rights(), token.tables())
+        + (token.priority() == Priority.BATCH ? ", batch priority" : "")
+        + (token.maxKeysPerSecond() == null
+            ? ""
+            : ", at most " + token.maxKeysPerSecond() + " keys/s");
   }
 }

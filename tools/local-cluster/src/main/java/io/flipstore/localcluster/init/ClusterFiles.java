@@ -11,6 +11,7 @@ import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.FileLocks;
 import io.flipstore.runtime.auth.Principal;
 import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.auth.TokenLimits;
 import io.flipstore.runtime.auth.TokenSet;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -190,7 +191,8 @@ public final class ClusterFiles {
    * @param isPublisher whether the holder also builds and publishes, and so gets the bucket's
    *     settings
    */
-  public Path writeScopedBundle(String name, List<String> tables, boolean isPublisher)
+  public Path writeScopedBundle(
+      String name, List<String> tables, boolean isPublisher, TokenLimits limits)
       throws IOException {
     String baseName = isPublisher ? "publisher" : "client";
     Configuration configuration =
@@ -199,7 +201,7 @@ public final class ClusterFiles {
             .withSetting("token_file", baseName + ".token");
     String token = TokenSet.generateToken();
     List<Right> rights = isPublisher ? List.of(Right.READ, Right.PUBLISH) : List.of(Right.READ);
-    updateTokens(tokens -> tokens.withToken(name, token, rights, tables));
+    updateTokens(tokens -> tokens.withToken(name, token, rights, tables).withLimits(name, limits));
     Path bundle = directory.resolve(baseName + "s").resolve(name);
     AtomicFiles.writeString(bundle.resolve(baseName + ".token"), token + "\n");
     configuration.write(bundle.resolve(baseName + ".yaml"));

@@ -1,6 +1,7 @@
 package io.flipstore.server.lookup.endpoint;
 
 import io.flipstore.protocol.routing.ReadableTables;
+import io.flipstore.runtime.auth.TokenSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which tables a token may read. Called on event loops, so it must not block. */
@@ -10,6 +11,11 @@ public interface ReadAuthorizer {
 
   /** Returns null unless {@code tokenHash} is the hexadecimal SHA-256 of an accepted token. */
   @Nullable ReadableTables findReadableTables(String tokenHash);
+
+  /** Returns the tokens that name and limit callers: the same instance until they change. */
+  default TokenSet getTokens() {
+    return TokenSet.EMPTY;
+  }
 
   /** Returns whether only a token for all tables may receive the full routing. */
   default boolean hidesUnreadableTables() {

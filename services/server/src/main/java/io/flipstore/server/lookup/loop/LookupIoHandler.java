@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One I/O cycle of a {@link LookupLoop}: it reads the ready sockets, and then starts all new disk
- * reads and collects the finished ones in one system call. Before it waits, it sends the due
- * PENDING frames and all reply datagrams. Confined to that loop.
+ * reads and collects the finished ones in one system call. Before it waits, it starts a slice of
+ * batch callers' lookups, and sends the due PENDING frames and all reply datagrams. Confined to
+ * that loop.
  */
 final class LookupIoHandler implements IoHandler {
   private final IoHandler sockets;
@@ -69,7 +70,10 @@ final class LookupIoHandler implements IoHandler {
   @Override
   public int run(IoHandlerContext context) {
     socketContext.loopContext = context;
-    socketContext.maxWaitNanos = worker == null ? Long.MAX_VALUE : worker.notifySlowReads();
+    socketContext.maxWaitNanos =
+        worker == null
+            ? Long.MAX_VALUE
+            : Math.min(worker.startBatchLookups(), worker.notifySlowReads());
     flushDatagrams();
     int eventCount = sockets.run(socketContext);
     if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
@@ -137,7 +141,9 @@ final class LookupIoHandler implements IoHandler {
 
     @Override
     public boolean canBlock() {
-      return (ring == null || ring.getQueuedCount() == 0) && loopContext.canBlock();
+      return maxWaitNanos > 0
+          && (ring == null || ring.getQueuedCount() == 0)
+          && loopContext.canBlock();
     }
 
     @Override

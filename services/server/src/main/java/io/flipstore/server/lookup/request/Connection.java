@@ -162,9 +162,13 @@ public final class Connection extends ByteToMessageDecoder {
               Objects.requireNonNull(tokenHash),
               ((InetSocketAddress) channel.remoteAddress()).getAddress());
       case UNSUBSCRIBE -> cancelSubscription();
-      case REPORT ->
+      case REPORT -> {
+        // A batch caller waits by design, so its latency says nothing about the service's.
+        if (!requester.caller.isBatch()) {
           shared.clientReports.addReport(
               LookupReport.readPayload(payload), requester.readableTables);
+        }
+      }
       default -> throw new ProtocolException("Unexpected " + type + " frame from a client");
     }
   }
@@ -204,6 +208,7 @@ public final class Connection extends ByteToMessageDecoder {
       return false;
     }
     requester.readableTables = tables;
+    requester.caller = shared.traffic.callers.getCaller(presentedHash);
     authorizationExpiryNanos = nowNanos + AUTHORIZATION_LIFETIME_NANOS;
     return true;
   }

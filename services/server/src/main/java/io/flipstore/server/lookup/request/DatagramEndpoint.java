@@ -56,6 +56,7 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
         pool.isEmpty() ? new DatagramRequester(writer, pool) : pool.removeLast();
     requester.startRequest(
         session, Datagrams.getCounter(packet), tables == null ? NO_TABLES : tables);
+    requester.caller = shared.traffic.callers.getCaller(session.tokenHash);
     try {
       if (tables == null) {
         worker.writeError(requester, Frames.CONNECTION_REQUEST_ID, ErrorCode.UNAUTHENTICATED, null);

@@ -4,6 +4,7 @@ import io.flipstore.format.Extent;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.traffic.Caller;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public final class DiskRead extends SlowReadNotifier.Node {
 
   // The request.
   Requester requester;
+  Caller caller;
   int requestId;
   CatalogEntry entry;
   public OpenPartition partition;

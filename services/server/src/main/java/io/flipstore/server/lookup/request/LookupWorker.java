@@ -14,6 +14,7 @@ import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.traffic.Caller;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LookupWorker implements ReadScheduler.Listener {
   /** Of an error without a message. */
-  private static final int MAX_ERROR_FRAME_BYTES = 32;
+  static final int MAX_ERROR_FRAME_BYTES = 32;
 
   /** One for each disk in use, so that a slow or hung disk takes no slots of the others. */
   private final @Nullable ReadScheduler[] schedulers = new ReadScheduler[Disk.MAX_COUNT];
@@ -35,6 +36,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   private final SharedState shared;
   private final RecordSearcher searcher = new RecordSearcher();
   private final SlowReadNotifier slowReads = new SlowReadNotifier();
+  private final CallerAdmission admission;
   private final LookupBatch batch = new LookupBatch();
   private final ScratchBuffer cachedReplies =
       new ScratchBuffer(
@@ -46,6 +48,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   public LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.shared = shared;
     this.readerFactory = readerFactory;
+    admission = new CallerAdmission(shared, this, slowReads);
     schedulers[0] = new ReadScheduler(this, shared.clock, readerFactory);
   }
 
@@ -72,6 +75,14 @@ public final class LookupWorker implements ReadScheduler.Listener {
   }
 
   /**
+   * Starts some of the queued lookups of batch callers. The event loop calls it once per cycle.
+   * Returns the nanoseconds until more are due, or {@link Long#MAX_VALUE} if none is queued.
+   */
+  public long startBatchLookups() {
+    return admission.startBatchLookups();
+  }
+
+  /**
    * Sends PENDING for the lookups that have waited long for a disk. Returns the nanoseconds until
    * it must be called again, or {@link Long#MAX_VALUE} if no lookup waits.
    */
@@ -93,7 +104,9 @@ public final class LookupWorker implements ReadScheduler.Listener {
   void startLookups(Requester requester, ByteBuf in, long arrivalNanos, long nowNanos) {
     Catalog catalog = shared.catalog;
     batch.readFrames(in, catalog);
-    shared.statistics.lookups.add(batch.lookupCount);
+    if (!admission.isStartingQueuedLookup()) {
+      shared.statistics.lookups.add(batch.lookupCount);
+    }
     if (batch.lookupCount > 1) {
       // One after the other, each lookup would wait for main memory twice.
       loadedSum = shared.cache.loadEntries(batch.hashes, batch.lookupCount);
@@ -130,6 +143,12 @@ public final class LookupWorker implements ReadScheduler.Listener {
       writeError(requester, requestId, ErrorCode.PARTITION_NOT_HELD, entry);
       return;
     }
+    Caller caller =
+        admission.admitLookup(
+            requester, batch, index, entry.served.table(), partition, arrivalNanos, nowNanos);
+    if (caller == null) {
+      return;
+    }
     int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
     int keyLength = batch.keyLengths[index];
     boolean requestsDetails = Frames.requestsAnswerDetails(batch.frames, frameIndex);
@@ -159,6 +178,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     read.maxWaitNanos = Frames.getLookupMaxWaitNanos(batch.frames, frameIndex);
     read.requestsDetails = requestsDetails;
     read.requester = requester;
+    read.caller = caller;
     read.requestId = requestId;
     read.entry = entry;
     read.partition = partition;
@@ -183,6 +203,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   @Override
   public boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos) {
     shared.statistics.diskReads.increment();
+    admission.recordRead(read, nowNanos);
     if (read.extent == null) {
       shared.statistics.recordReadLatency(nowNanos - read.arrivalNanos);
       read.partition.getDisk().getReadLatencies().recordLatency(nowNanos - read.arrivalNanos);
@@ -244,6 +265,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   }
 
   private static void redirectLookup(DiskRead read, FrameType type) {
+    read.caller.releaseKey();
     read.requester.writeEmptyFrame(type, read.requestId);
     read.requester.scheduleFlush();
   }

@@ -111,6 +111,13 @@ public final class ReadScheduler implements DiskReader.Listener {
     dispatchReads(clock.getAsLong());
   }
 
+  /** Returns the count of running and queued reads. */
+  int countPendingReads() {
+    return Long.bitCount(~freeSlotBits)
+        + interactiveQueue.getRunnableReadCount()
+        + batchQueue.getRunnableReadCount();
+  }
+
   boolean isIdle() {
     return freeSlotBits == -1L;
   }

@@ -4,6 +4,7 @@ import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.server.lookup.disk.Disk;
+import io.flipstore.server.lookup.traffic.Caller;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * datagram. It is all that the read path knows of the transport. Confined to one event loop.
  */
 abstract sealed class Requester permits ConnectionRequester, DatagramRequester {
+  /** The holder of its token. A proxy's lookup may name another. */
+  @SuppressWarnings("NullAway.Init") // It is set when the token is accepted.
+  Caller caller;
+
   /** The lookups that are queued or wait for the disk. */
   int pendingLookupCount;
 

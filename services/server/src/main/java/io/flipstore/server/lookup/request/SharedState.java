@@ -10,6 +10,8 @@ import io.flipstore.server.lookup.endpoint.UnauthenticatedChannels;
 import io.flipstore.server.lookup.reply.BufferBudget;
 import io.flipstore.server.lookup.routing.ClientReports;
 import io.flipstore.server.lookup.routing.RoutingRelay;
+import io.flipstore.server.lookup.traffic.BatchPacer;
+import io.flipstore.server.lookup.traffic.TrafficAccounts;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -33,6 +35,8 @@ public final class SharedState {
   public final LookupStatistics statistics = new LookupStatistics();
   final BufferBudget largeBufferBudget = new BufferBudget();
   final TicketIssuer tickets;
+  public final TrafficAccounts traffic;
+  public final BatchPacer batchPacer;
   final ExtentCache extents = new ExtentCache();
   public volatile Catalog catalog = new Catalog(List.of(), null);
   public volatile boolean isDraining;
@@ -46,6 +50,8 @@ public final class SharedState {
     this.clock = clock;
     this.endpoint = endpoint;
     tickets = new TicketIssuer(endpoint.ticketKeys());
+    traffic = new TrafficAccounts(endpoint.authorizer()::getTokens, clock.getAsLong());
+    batchPacer = new BatchPacer(clock.getAsLong());
     this.relay = relay;
     this.cache = cache;
     clientReports = new ClientReports(relay::getRouting);

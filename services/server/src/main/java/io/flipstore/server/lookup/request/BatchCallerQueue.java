@@ -158,8 +158,7 @@ final class BatchCallerQueue {
       if (isNeeded) {
         startingCaller = caller;
         frame.clear().writeBytes(lookup.key, 0, lookup.keyLength);
-        // With the wait in this queue, the disk would seem slow to the pacer of downloads.
-        worker.startLookups(lookup.requester, frame, nowNanos, nowNanos);
+        worker.startLookups(lookup.requester, frame, lookup.arrivalNanos, nowNanos);
       } else {
         worker.writeError(lookup.requester, lookup.requestId, ErrorCode.OVERLOADED, null);
       }

@@ -83,12 +83,6 @@ final class CallerAdmission {
     return caller;
   }
 
-  void recordRead(DiskRead read, long nowNanos) {
-    if (read.extent == null && !read.caller.isBatch()) {
-      shared.batchPacer.recordInteractiveLatency(nowNanos - read.arrivalNanos, nowNanos);
-    }
-  }
-
   /** Implements {@link LookupWorker#startBatchLookups}. */
   long startBatchLookups() {
     recorder.flushCounts();

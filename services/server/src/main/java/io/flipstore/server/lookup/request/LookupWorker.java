@@ -203,8 +203,9 @@ public final class LookupWorker implements ReadScheduler.Listener {
   @Override
   public boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos) {
     shared.statistics.diskReads.increment();
-    admission.recordRead(read, nowNanos);
-    if (read.extent == null) {
+    // A batch caller waits by design, and must not make the disk seem slow to the pacers.
+    if (read.extent == null && !read.caller.isBatch()) {
+      shared.batchPacer.recordInteractiveLatency(nowNanos - read.arrivalNanos, nowNanos);
       shared.statistics.recordReadLatency(nowNanos - read.arrivalNanos);
       read.partition.getDisk().getReadLatencies().recordLatency(nowNanos - read.arrivalNanos);
     }

@@ -132,6 +132,14 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.cache_size", answerCount);
   }
 
+  /**
+   * Sets the latency from which a call is explained in the log, at most once in 10 seconds. The
+   * default is 50 milliseconds; zero turns that log off.
+   */
+  public FlipstoreClientBuilder slowLogThreshold(Duration threshold) {
+    return setOverride("client.slow_log_threshold", threshold);
+  }
+
   /** Sets the receiver of the latency and results of every call. */
   public FlipstoreClientBuilder lookupListener(LookupListener listener) {
     lookupListener = Objects.requireNonNull(listener, "listener");

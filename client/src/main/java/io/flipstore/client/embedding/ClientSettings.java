@@ -25,7 +25,8 @@ public record ClientSettings(
     int maxPendingLookups,
     boolean isWarmUpEnabled,
     ClientTransport transport,
-    int cacheSize) {
+    int cacheSize,
+    Duration slowLogThreshold) {
 
   /**
    * Parses the settings of docs/reference/client.md, given as nested maps or by dotted names.

@@ -1,11 +1,47 @@
 package io.flipstore.client.embedding;
 
+import java.util.function.Consumer;
+
 /**
  * Follows one call, so that an embedding program can bound its memory. All methods run on the event
  * loop of the call. A call that its observer ends fails with {@link
  * java.util.concurrent.CancellationException}, and counts as no error.
  */
 public interface RequestObserver {
+  /** Returns an observer that limits nothing, and passes the call's trace to {@code receiver}. */
+  static RequestObserver forTrace(Consumer<CallTrace> receiver) {
+    return new RequestObserver() {
+      @Override
+      public boolean needsTrace() {
+        return true;
+      }
+
+      @Override
+      public void recordTrace(CallTrace trace) {
+        receiver.accept(trace);
+      }
+
+      @Override
+      public boolean tryKeepAnswer(int valueBytes) {
+        return true;
+      }
+
+      @Override
+      public void recordDroppedValue(int valueBytes) {}
+
+      @Override
+      public void recordRestart() {}
+
+      @Override
+      public void recordRoutingWait() {}
+
+      @Override
+      public boolean isAbandoned() {
+        return false;
+      }
+    };
+  }
+
   /** Reports the answer to one key, and returns false to end the call instead of keeping it. */
   boolean tryKeepAnswer(int valueBytes);
 
@@ -23,6 +59,13 @@ public interface RequestObserver {
 
   /** Returns true to end a call that waits for routing. It is polled twice a second. */
   boolean isAbandoned();
+
+  default boolean needsTrace() {
+    return false;
+  }
+
+  /** Explains the call before its future completes, if it {@link #needsTrace}. */
+  default void recordTrace(CallTrace trace) {}
 
   default ProxiedCaller getCaller() {
     return ProxiedCaller.NONE;

@@ -4,8 +4,11 @@ import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupListener;
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.RequestObserver;
+import io.flipstore.client.internal.retry.CallTracer;
 import io.flipstore.client.internal.retry.Dispatcher;
 import io.flipstore.client.internal.retry.Request;
+import io.flipstore.client.internal.routing.WarmUp;
 import io.flipstore.protocol.wire.LookupHistogram;
 import java.util.HashMap;
 import java.util.Map;
@@ -40,12 +43,15 @@ final class LookupRecorder implements Dispatcher.Listener {
     }
     recordCall(
         request.table, nowNanos - request.startNanos, hitCount, request.keys.length - hitCount, 0);
+    explainCall(request, null, nowNanos);
   }
 
   @Override
   public void recordFailure(Request<?> request, FlipstoreException failure) {
     if (!(failure instanceof ClientClosedException)) {
-      recordCall(request.table, System.nanoTime() - request.startNanos, 0, 0, request.keys.length);
+      long nowNanos = System.nanoTime();
+      recordCall(request.table, nowNanos - request.startNanos, 0, 0, request.keys.length);
+      explainCall(request, failure, nowNanos);
     }
   }
 
@@ -65,6 +71,17 @@ final class LookupRecorder implements Dispatcher.Listener {
     }
     addCounts(reported, totals);
     addCounts(unreported, totals);
+  }
+
+  private void explainCall(
+      Request<?> request, @Nullable FlipstoreException failure, long nowNanos) {
+    RequestObserver observer = request.observer;
+    if (observer != null && observer.needsTrace()) {
+      observer.recordTrace(CallTracer.traceCall(request, failure == null, nowNanos));
+    }
+    if (!request.table.equals(WarmUp.TABLE)) {
+      state.slowLog.recordCall(request, failure, nowNanos);
+    }
   }
 
   private static void addCounts(

@@ -90,7 +90,8 @@ public final class SettingsParser {
             readNumber("max_pending_lookups", Integer.class, 65_536, 1, 1 << 30),
             readClientValue("warm_up", Boolean.class, true),
             readClientValue("transport", ClientTransport.class, ClientTransport.AUTO),
-            readNumber("cache_size", Integer.class, 1024, 0, 1 << 20));
+            readNumber("cache_size", Integer.class, 1024, 0, 1 << 20),
+            readSlowLogThreshold());
     tree.checkNames("client", clientKeys);
     Map<?, ?> tls = tree.getMapping("tls");
     for (Object key : tls.keySet()) {
@@ -99,6 +100,19 @@ public final class SettingsParser {
       }
     }
     return settings;
+  }
+
+  /** Zero is valid here, and turns the log off. */
+  private Duration readSlowLogThreshold() {
+    Duration threshold =
+        readClientValue("slow_log_threshold", Duration.class, Duration.ofMillis(50));
+    if (threshold.isNegative() || threshold.compareTo(MAX_DURATION) > 0) {
+      throw createRangeError(
+          "slow_log_threshold",
+          tree.getValue("client.slow_log_threshold", String.class),
+          "a duration from 0 to 24 hours");
+    }
+    return threshold;
   }
 
   private List<String> readBootstrap() {

@@ -25,7 +25,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +79,9 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
     boolean needsConnectionHeader =
         !isKeepAlive || !request.head().protocolVersion().isKeepAliveDefault();
     boolean isHead = request.head().method().equals(HttpMethod.HEAD);
-    Consumer<HttpResponse> sender =
-        response -> {
+    BiConsumer<Reply, HttpResponse> sender =
+        (source, response) -> {
+          ServerTiming.addHeader(response, source.trace);
           if (needsConnectionHeader) {
             response
                 .headers()
@@ -94,11 +95,12 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
           context.write(response, context.voidPromise());
         };
     long requestBytes = (long) request.head().uri().length() + request.body().readableBytes();
-    Reply reply =
-        new Reply(requestBytes, error -> sender.accept(HttpResponses.createErrorResponse(error)));
+    Reply reply = new Reply(requestBytes);
+    reply.needsTrace = true;
+    reply.setErrorWriter(error -> sender.accept(reply, HttpResponses.createErrorResponse(error)));
     try {
       Supplier<? extends HttpResponse> response = routeRequest(request, reply);
-      reply.setResultWriter(() -> sender.accept(response.get()));
+      reply.setResultWriter(() -> sender.accept(reply, response.get()));
     } catch (HttpException | IllegalArgumentException e) {
       reply.setFailure(e);
     }

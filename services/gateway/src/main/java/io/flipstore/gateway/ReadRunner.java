@@ -1,6 +1,7 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.CallTrace;
 import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
@@ -287,6 +288,16 @@ final class ReadRunner {
     @Override
     public boolean isAbandoned() {
       return reply.hasFailed();
+    }
+
+    @Override
+    public boolean needsTrace() {
+      return reply.needsTrace;
+    }
+
+    @Override
+    public void recordTrace(CallTrace trace) {
+      reply.trace = trace;
     }
 
     void finishCall(List<LookupResult> results, @Nullable Throwable failure) {

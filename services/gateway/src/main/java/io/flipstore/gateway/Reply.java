@@ -2,6 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.CallTrace;
 import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,13 +45,18 @@ final class Reply {
   /** The lookups and background tasks that still use its memory. */
   int taskCount;
 
+  boolean needsTrace;
+
+  /** That of the read that ended last, if it {@link #needsTrace}. */
+  @Nullable CallTrace trace;
+
   boolean isSuspended;
   boolean isRemoved;
 
   /** The time limit of each read, or null for that of the client. */
   private @Nullable Duration timeout;
 
-  private final Consumer<HttpException> errorWriter;
+  private Consumer<HttpException> errorWriter;
   private Runnable resultWriter = () -> {};
   private @Nullable HttpException error;
   private int keyCount;
@@ -62,6 +68,19 @@ final class Reply {
   Reply(long requestBytes, Consumer<HttpException> errorWriter) {
     this.requestBytes = requestBytes;
     this.errorWriter = errorWriter;
+  }
+
+  /** Creates a reply whose owner must call {@link #setErrorWriter}. */
+  Reply(long requestBytes) {
+    this(
+        requestBytes,
+        error -> {
+          throw error;
+        });
+  }
+
+  void setErrorWriter(Consumer<HttpException> writer) {
+    errorWriter = writer;
   }
 
   /** Adds a key. The returned supplier may be called only by the result writer. */

@@ -2,6 +2,7 @@ package io.flipstore.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.CallTrace;
 import io.flipstore.runtime.auth.TokenStore;
 import java.io.IOException;
 import java.util.List;
@@ -30,6 +31,25 @@ class HttpTest {
         .startsWith("HTTP/1.1 200")
         .contains("Flipstore-Version: 4\r\n")
         .endsWith("\r\n\r\n" + expectedKey);
+  }
+
+  @Test
+  void explainsALookupInServerTiming() throws IOException {
+    gateway.client.callHandler =
+        call -> {
+          List<CallTrace.Attempt> attempts =
+              List.of(
+                  new CallTrace.Attempt("a\r\n\"0", 5000, false, false, null),
+                  new CallTrace.Attempt("server-b-0", 16_005_000, true, true, null));
+          call.observer()
+              .recordTrace(
+                  new CallTrace(5000, 16_000_000, 130_000, 20_000, 1_154_000, false, attempts));
+          call.completeAt(1);
+        };
+    gateway.startListeners(null, null, false);
+    assertThat(sendRequest("GET /v1/tables/t/keys/a", ""))
+        .contains(
+            "Server-Timing: client;dur=0.005, retry;dur=16.000, network;dur=0.130, queue;dur=0.020, disk;dur=1.154, server;desc=\"a???0 unanswered\", hedge;desc=\"server-b-0\"\r\n");
   }
 
   @ParameterizedTest

@@ -86,6 +86,24 @@ class LocalClusterTest {
   }
 
   @Test
+  void explainsALookup() throws Exception {
+    JsonNode document =
+        runFlipstore("get", "users", "x", "--explain", "--json", "--config", configFile)
+            .assertSuccess()
+            .parseJson();
+    assertThat(document.required("results")).hasSize(1);
+    JsonNode explanation = document.required("explanation");
+    assertThat(explanation.required("attempts").findValuesAsText("outcome"))
+        .containsOnlyOnce("answered");
+    assertThat(explanation.required("attempts").findValuesAsText("server_id"))
+        .allMatch(id -> id.startsWith("server-"));
+    assertThat(
+            explanation.required("queue_micros").asLong()
+                + explanation.required("disk_micros").asLong())
+        .isLessThan(explanation.required("total_micros").asLong());
+  }
+
+  @Test
   void describesNodesInClusterJson() throws Exception {
     JsonNode description = Json.MAPPER.readTree(directory.resolve("cluster.json").toFile());
     JsonNode firstNode = description.at("/nodes/0");

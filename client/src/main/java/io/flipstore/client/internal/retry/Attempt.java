@@ -6,6 +6,7 @@ import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.wire.AnswerDetails;
+import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
@@ -38,6 +39,11 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
   /** Whether its latency describes the server, and not the size of the call. */
   final boolean isLatencySample;
 
+  /** Whether an earlier attempt was in flight when it was sent. */
+  final boolean isHedge;
+
+  @Nullable ErrorCode errorCode;
+
   /** Null while it is in flight. */
   @Nullable Outcome outcome;
 
@@ -60,6 +66,7 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
     lane = lookup.lane;
     endpoint = window.backend.endpoint;
     previous = lookup.lastAttempt;
+    isHedge = lookup.inFlightCount > 0;
     isLatencySample =
         lane == Lane.INTERACTIVE
             || (lane == Lane.BATCH && window.isIdle() && !lookup.request.getCaller().isBatch());

@@ -137,6 +137,7 @@ final class CacheStage {
       return false;
     }
     entry.hitCount++;
+    lookup.request.lastAnswer = null;
     counters.cacheHitCount.increment();
     dispatcher.completeLookup(lookup, entry.copyValue(), nowNanos);
     return true;

@@ -18,7 +18,6 @@ import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.Lane;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -125,6 +124,7 @@ public final class Dispatcher implements Router {
       if (attempt.endpoint.isCrossZone) {
         counters.crossZoneAnswerCount.increment();
       }
+      attempt.lookup.request.lastAnswer = attempt;
       cache.storeAnswer(attempt, value);
       completeLookup(attempt.lookup, value, nowNanos);
       cache.resumeJoinedLookups(attempt.lookup, nowNanos);
@@ -239,6 +239,7 @@ public final class Dispatcher implements Router {
   public void handleError(LookupFrame frame, ErrorReply error, long nowNanos) {
     Attempt attempt = (Attempt) frame;
     KeyLookup lookup = attempt.lookup;
+    attempt.errorCode = error.code();
     lookup.recordError(error);
     lookup.isServerBehind |=
         error.routingRevision() < routing.getRevision()
@@ -357,6 +358,8 @@ public final class Dispatcher implements Router {
     request.cancelLookups();
     if (request.lookups.length > 0) {
       counters.retryCount.add(request.keys.length);
+      CallTracer.recordRestart(request);
+      request.lastAnswer = null;
       Arrays.fill(request.results, null);
       if (request.observer != null) {
         request.observer.recordRestart();
@@ -439,6 +442,6 @@ public final class Dispatcher implements Router {
     TableView table = routing.findTable(request.table);
     return table != null && table.selectDeliverableVersion(request.minVersion) == null
         ? Failures.createNoVersion(request, table.versionRule.getFloor())
-        : Failures.createTimeout(request.table, Duration.ofNanos(request.timeoutNanos));
+        : Failures.createTimeout(request);
   }
 }

@@ -13,7 +13,6 @@ import io.flipstore.client.VersionUnavailableException;
 import io.flipstore.client.internal.transport.ConnectionFailure;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.wire.ErrorCode;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +30,15 @@ public final class Failures {
     return new AccessDeniedException("The token has no read right on table '" + table + "'");
   }
 
-  static FlipstoreException createTimeout(String table, Duration timeout) {
+  static FlipstoreException createTimeout(Request<?> request) {
+    String servers = CallTracer.describeAskedServers(request);
     return new LookupTimeoutException(
-        "Lookup in table '" + table + "' exceeded the timeout of " + timeout.toMillis() + " ms");
+        "Lookup in table '"
+            + request.table
+            + "' exceeded the timeout of "
+            + NANOSECONDS.toMillis(request.timeoutNanos)
+            + " ms"
+            + (servers.isEmpty() ? "" : "; no answer from " + servers));
   }
 
   static FlipstoreException createNoCapacity(Request<?> request) {

@@ -1,12 +1,14 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.CallTrace;
 import io.flipstore.client.embedding.ProxiedCaller;
 import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.protocol.wire.Lane;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,12 @@ public final class Request<T> extends TimerQueue.Entry {
 
   /** That of the table; null until the first lookups start. */
   @Nullable ValueLengths valueLengths;
+
+  /** The attempt that answered a key last, or null if that was the cache. */
+  @Nullable Attempt lastAnswer;
+
+  /** The attempts before its last restart. */
+  List<CallTrace.Attempt> earlierAttempts = List.of();
 
   int unansweredCount;
   long valueBytes;
@@ -139,6 +147,7 @@ public final class Request<T> extends TimerQueue.Entry {
     Arrays.fill(results, null);
     Arrays.fill(keys, NO_KEY);
     lookups = NO_LOOKUPS;
+    lastAnswer = null;
     observer = null;
   }
 }

@@ -189,6 +189,7 @@ public final class ConnectionPool {
       Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
       endpointsByNumber[server.number()] = endpoint;
       endpoint.applyState(server.state(), nowNanos);
+      endpoint.routedServerId = server.id();
       endpoint.zone = server.zone();
       endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
       endpoint.meshRank =

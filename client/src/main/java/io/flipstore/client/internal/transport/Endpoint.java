@@ -56,6 +56,7 @@ public final class Endpoint {
 
   // Derived from routing by the pool.
   public ServerState state = ServerState.SERVING;
+  public String routedServerId = "";
   public String zone = "";
   public boolean isCrossZone;
   public GroupHealth group = new GroupHealth();

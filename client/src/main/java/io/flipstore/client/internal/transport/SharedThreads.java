@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SharedThreads {
 
-  /** Reads token files, which must not block an event loop. */
-  static final Executor BLOCKING_EXECUTOR = createExecutor(2, "flipstore-client-blocking");
+  /** Reads token files and writes the slow log, which must not block an event loop. */
+  public static final Executor BLOCKING_EXECUTOR = createExecutor(2, "flipstore-client-blocking");
 
   /** Decodes routing updates, in the order of their arrival. */
   public static final Executor ROUTING_EXECUTOR = createExecutor(1, "flipstore-client-routing");

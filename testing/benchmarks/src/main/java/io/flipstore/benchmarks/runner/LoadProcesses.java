@@ -224,7 +224,11 @@ final class LoadProcesses implements AutoCloseable {
         Files.copy(source, directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
       }
     }
-    String section = String.join(", ", settings.getList("client_settings")).replace("=", ": ");
+    List<String> clientSettings = new ArrayList<>(settings.getList("client_settings"));
+    if (!settings.isEnabled("client_cache") && host.getClientRelease().hasClientCache()) {
+      clientSettings.add("cache_size=0");
+    }
+    String section = String.join(", ", clientSettings).replace("=", ": ");
     return Files.writeString(
         directory.resolve("client.yaml"),
         Files.readString(RunDirectory.resolvePath("config/client.yaml"))

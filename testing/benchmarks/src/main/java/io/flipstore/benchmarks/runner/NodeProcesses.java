@@ -260,7 +260,15 @@ final class NodeProcesses {
                   listen + ":" + node.port(),
                   "--zone=" + node.zone(),
                   "--advertise=" + node.host());
-          case LOAD -> List.of("gateway", listen + ":" + node.port(), "--zone=" + node.zone());
+          case LOAD -> {
+            List<String> gatewayArguments =
+                new ArrayList<>(
+                    List.of("gateway", listen + ":" + node.port(), "--zone=" + node.zone()));
+            if (!settings.isEnabled("client_cache") && host.getServerRelease().hasClientCache()) {
+              gatewayArguments.add("--set=client.cache_size=0");
+            }
+            yield gatewayArguments;
+          }
           case BUILDER -> throw new IllegalArgumentException("A builder has no long-lived process");
         };
     return List.of(

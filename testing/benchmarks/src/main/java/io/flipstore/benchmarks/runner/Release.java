@@ -1,6 +1,7 @@
 package io.flipstore.benchmarks.runner;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -21,6 +22,16 @@ record Release(Path directory) {
 
   Path getLauncher() {
     return directory.resolve("bin/flipstore");
+  }
+
+  /** Returns whether its manual has {@code client.cache_size}, which older releases refuse. */
+  boolean hasClientCache() {
+    Path page = directory.resolve("docs/reference/client.md");
+    try {
+      return Files.exists(page) && Files.readString(page).contains("client.cache_size");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   boolean hasOption(String command, String option) throws IOException, InterruptedException {

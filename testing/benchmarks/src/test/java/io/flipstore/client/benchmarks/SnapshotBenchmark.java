@@ -24,7 +24,11 @@ public record SnapshotBenchmark(FlipstoreClient client, int keyCount) {
 
   public static void main(String[] arguments) {
     try (FlipstoreClient client =
-        FlipstoreClient.builder().configFile(Path.of(arguments[0])).zone("a").build()) {
+        FlipstoreClient.builder()
+            .configFile(Path.of(arguments[0]))
+            .zone("a")
+            .cacheSize(0)
+            .build()) {
       SnapshotBenchmark benchmark = new SnapshotBenchmark(client, Integer.parseInt(arguments[1]));
       for (int round = 0; round < 20; round++) {
         benchmark.measureCpuNanos(round % 2 == 0);

@@ -1,11 +1,13 @@
 package io.flipstore.cli.lookup;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.TableParameter;
 import io.flipstore.cli.UsageException;
-import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.FlipstoreException;
+import io.flipstore.client.embedding.CallTrace;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.format.Manifest;
@@ -18,9 +20,11 @@ import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.runtime.Configuration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,6 +72,14 @@ final class GetCommand implements Callable<Integer> {
       description = "Read this build, published or not, from the bucket.")
   private @Nullable BuildId buildId;
 
+  @Option(
+      names = "--explain",
+      description = "Also print the servers that were asked, and where the time went.")
+  private boolean isExplained;
+
+  private record ExplainedDocument(
+      @JsonUnwrapped ResultDocument result, Explainer.Document explanation) {}
+
   private record BuildDocument(String table, BuildId buildId, List<KeyResult> results) {}
 
   @Override
@@ -79,9 +91,27 @@ final class GetCommand implements Callable<Integer> {
           new BuildDocument(table.getName(), buildId, results), "build " + buildId, results);
       return 0;
     }
-    try (FlipstoreClient client = EmbeddedClient.connect(loadSettings())) {
-      ResultDocument document = lookUpKeys(client);
-      printResults(document, "version " + document.version(), document.results());
+    ClientSettings settings = loadSettings();
+    Explainer explainer = new Explainer();
+    try (EmbeddedClient client = EmbeddedClient.connect(settings)) {
+      ResultDocument document = lookUpKeys(client, settings.timeout(), explainer);
+      printResults(
+          explainer
+              .findTrace()
+              .<Object>map(
+                  trace -> new ExplainedDocument(document, Explainer.Document.fromTrace(trace)))
+              .orElse(document),
+          "version " + document.version(),
+          document.results());
+    } catch (FlipstoreException e) {
+      explainer.findTrace().map(GetCommand::formatTrace).ifPresent(outputOptions::printProgress);
+      throw e;
+    }
+    if (!outputOptions.isJson()) {
+      explainer
+          .findTrace()
+          .map(GetCommand::formatTrace)
+          .ifPresent(text -> outputOptions.printResult(text, () -> text));
     }
     return 0;
   }
@@ -96,8 +126,9 @@ final class GetCommand implements Callable<Integer> {
   }
 
   private List<KeyResult> readBuild(BuildId build) throws IOException {
-    if (zone != null || minVersion != 0) {
-      throw new UsageException("--build cannot be combined with --zone or --min-version");
+    if (zone != null || minVersion != 0 || isExplained) {
+      throw new UsageException(
+          "--build cannot be combined with --zone, --min-version or --explain");
     }
     List<byte[]> keyBytes = decodeKeys();
     try (BlobStore store = BlobStore.open(configOptions.loadStoreSettings())) {
@@ -139,23 +170,41 @@ final class GetCommand implements Callable<Integer> {
     Configuration configuration = configOptions.loadConfiguration();
     // A JVM that has just started may need longer than the library's default timeout.
     String timeout = configuration.findValue("client.timeout", String.class).orElse("5s");
+    // Without a warm-up, an explanation would mostly show the loading of classes.
     return ClientConfigurations.createSettings(
-        configuration.withOverrides(List.of("client.warm_up=false", "client.timeout=" + timeout)),
+        configuration.withOverrides(
+            List.of(
+                "client.warm_up=" + isExplained,
+                "client.timeout=" + timeout,
+                "client.slow_log_threshold=0s")),
         zone);
   }
 
-  private ResultDocument lookUpKeys(FlipstoreClient client) {
-
+  private ResultDocument lookUpKeys(EmbeddedClient client, Duration timeout, Explainer explainer) {
     try {
-
       return ResultDocument.create(
           table.getName(),
           keys,
-          client.getAll(table.getName(), decodeKeys(), minVersion),
+          isExplained
+              ? client
+                  .getAllAsync(
+                      table.getName(),
+                      decodeKeys(),
+                      minVersion,
+                      timeout,
+                      explainer.createObserver())
+                  .join()
+              : client.getAll(table.getName(), decodeKeys(), minVersion),
           getEncoding());
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof FlipstoreException failure ? failure : e;
     }
+  }
+
+  private static String formatTrace(CallTrace trace) {
+    return "Time: " + trace.describeTimes() + "\nServers: " + trace.describeAttempts();
   }
 
   private static String formatResult(KeyResult result) {

@@ -20,6 +20,10 @@ final class BackgroundShare {
   static final double INITIAL_SHARE = 1.0 / 4;
 
   private static final double MIN_TOLERATED_NANOS = 500_000;
+
+  /** Of the part of the baseline that is a wait for a core. */
+  private static final double TOLERATED_RUN_QUEUE_FRACTION = 0.25;
+
   private static final double MAX_HALVINGS_PER_SECOND = 3;
   private static final double BASELINE_SECONDS = 10;
   private static final double RECENT_SECONDS = 3;
@@ -44,6 +48,7 @@ final class BackgroundShare {
   private double recentNanos;
   private double baselineNanos;
   private double baselineSeconds;
+  private double baselineRunQueueNanos;
 
   /** The delay above the baseline that negligible transfers have had. */
   private double excessNanos;
@@ -62,12 +67,16 @@ final class BackgroundShare {
   /**
    * Takes the lookups' delay during the last {@code seconds}.
    *
+   * @param runQueueNanos the part of {@code delayNanos} that was a wait for a core
    * @param maxShare the share above which no rate would rise
    */
-  void recordDelay(long delayNanos, double seconds, Activity activity, double maxShare) {
+  void recordDelay(
+      long delayNanos, long runQueueNanos, double seconds, Activity activity, double maxShare) {
     if (activity == Activity.QUIET) {
       baselineSeconds = Math.min(baselineSeconds + seconds, BASELINE_SECONDS);
-      baselineNanos += Math.min(1, seconds / baselineSeconds) * (delayNanos - baselineNanos);
+      double weight = Math.min(1, seconds / baselineSeconds);
+      baselineNanos += weight * (delayNanos - baselineNanos);
+      baselineRunQueueNanos += weight * (runQueueNanos - baselineRunQueueNanos);
     }
     recentNanos += -Math.expm1(-seconds / RECENT_SECONDS) * (delayNanos - recentNanos);
     excessNanos *= Math.exp(-seconds / EXCESS_DECAY_SECONDS);
@@ -84,11 +93,16 @@ final class BackgroundShare {
     share = Math.clamp(share * Math.pow(2, doublingsPerSecond * seconds), MIN_SHARE, limit);
   }
 
-  /** A high baseline comes from stalls, and is only known to within a factor of two. */
+  /**
+   * Delay from stalls is only known to within a factor of two, and transfers do not add to it. They
+   * do lengthen the wait for a core, so that part may grow much less.
+   */
   private double computeTargetNanos() {
     double expectedNanos = baselineNanos + excessNanos;
+    double toleratedNanos =
+        expectedNanos - (1 - TOLERATED_RUN_QUEUE_FRACTION) * baselineRunQueueNanos;
     return configuredTarget != null
         ? Math.max(1, configuredTarget.toNanos())
-        : expectedNanos + Math.max(MIN_TOLERATED_NANOS, expectedNanos);
+        : expectedNanos + Math.max(MIN_TOLERATED_NANOS, toleratedNanos);
   }
 }

@@ -5,11 +5,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.server.lookup.disk.LatencyHistogram;
 import io.flipstore.server.lookup.system.BackgroundLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleConsumer;
 
 /**
  * Measures how long a request waits before a lookup loop handles it. Thread-safe.
@@ -19,6 +24,8 @@ import java.util.function.BooleanSupplier;
  * time, pauses of the JVM and the loop's own backlog. The thread has normal priority, like the
  * kernel threads and proxies that carry a packet. The loops' own scheduling delay would miss their
  * wait, because the loops preempt other threads.
+ *
+ * <p>It also reports which fraction of those delays the thread spent in the run queue.
  */
 public final class LoopDelayProbe implements AutoCloseable {
   private static final long MEAN_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
@@ -27,14 +34,25 @@ public final class LoopDelayProbe implements AutoCloseable {
   /** The probes that a stall delayed are still sent, since it would have delayed many requests. */
   private static final long MAX_BACKLOG_NANOS = SECONDS.toNanos(1);
 
+  private static final int PROBES_PER_FRACTION = 128;
+  private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
+
   private final List<? extends Executor> loops;
   private final LatencyHistogram delays;
+  private final DoubleConsumer runQueueListener;
+  private final LongAdder delaySumNanos = new LongAdder();
   private final BooleanSupplier isEnabled;
   private final BackgroundLoop thread = new BackgroundLoop("delay-probe", this::sendProbe);
   private long dueNanos = System.nanoTime();
+  private long probeCount;
+  private long lastRunQueueNanos;
 
   LoopDelayProbe(
-      List<? extends Executor> loops, LatencyHistogram delays, BooleanSupplier isEnabled) {
+      List<? extends Executor> loops,
+      LatencyHistogram delays,
+      DoubleConsumer runQueueListener,
+      BooleanSupplier isEnabled) {
+    this.runQueueListener = runQueueListener;
     this.loops = loops;
     this.delays = delays;
     this.isEnabled = isEnabled;
@@ -55,9 +73,30 @@ public final class LoopDelayProbe implements AutoCloseable {
       long arrivalNanos = nowNanos - Math.min(nowNanos - dueNanos, MAX_BACKLOG_NANOS);
       loops
           .get(random.nextInt(loops.size()))
-          .execute(() -> delays.recordLatency(System.nanoTime() - arrivalNanos));
+          .execute(() -> recordDelay(System.nanoTime() - arrivalNanos));
+      if (++probeCount % PROBES_PER_FRACTION == 0) {
+        reportRunQueueFraction();
+      }
       dueNanos = arrivalNanos + random.nextLong(2 * MEAN_INTERVAL_NANOS);
     }
     return Duration.ofNanos(dueNanos - System.nanoTime());
+  }
+
+  private void recordDelay(long delayNanos) {
+    delays.recordLatency(delayNanos);
+    delaySumNanos.add(delayNanos);
+  }
+
+  private void reportRunQueueFraction() {
+    try {
+      // The fields are the thread's time on a core, its time in a run queue, and its time slices.
+      long runQueueNanos = Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]);
+      double fraction =
+          (double) (runQueueNanos - lastRunQueueNanos) / Math.max(1, delaySumNanos.sumThenReset());
+      lastRunQueueNanos = runQueueNanos;
+      runQueueListener.accept(Math.min(1, fraction));
+    } catch (IOException _) {
+      // Without Linux's statistics, all delay counts as stalls.
+    }
   }
 }

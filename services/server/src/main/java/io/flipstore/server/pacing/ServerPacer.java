@@ -44,6 +44,9 @@ public final class ServerPacer {
 
   final LatencyHistogram loopDelays = new LatencyHistogram();
 
+  /** The part of {@link #loopDelays} that is a wait for a core. */
+  volatile double runQueueFraction;
+
   private final LatencySampler loopDelaySampler = new LatencySampler(loopDelays);
   private final RateLimiter downloadLimiter = new RateLimiter(RateLimiter.UNLIMITED);
   private final RateLimiter uploadLimiter = new RateLimiter(RateLimiter.UNLIMITED);
@@ -76,7 +79,8 @@ public final class ServerPacer {
 
   /** Measures the wait for {@code loops} while there are lookups, until the result is closed. */
   public LoopDelayProbe startProbe(List<? extends Executor> loops) {
-    return new LoopDelayProbe(loops, loopDelays, () -> !isIdle);
+    return new LoopDelayProbe(
+        loops, loopDelays, fraction -> runQueueFraction = fraction, () -> !isIdle);
   }
 
   public RateLimiter getDownloadLimiter() {
@@ -126,12 +130,18 @@ public final class ServerPacer {
     if (nowNanos - sampledAtNanos < SAMPLE_NANOS) {
       return;
     }
-    lookupDelayNanos = sampleDelayNanos(nowNanos);
+    long loopDelayNanos = loopDelaySampler.samplePercentileNanos(nowNanos);
+    lookupDelayNanos = loopDelayNanos + sampleReadNanos(nowNanos);
     if (!isIdle && lookupDelayNanos > 0) {
       double seconds = (nowNanos - sampledAtNanos) / 1e9;
       double maxShare = Math.max(1, (double) demand.targetBytesPerSecond / getLowerBaseRate());
       activity = getActivity(isOtherGroupsTurn);
-      share.recordDelay(lookupDelayNanos, seconds, activity, maxShare);
+      share.recordDelay(
+          lookupDelayNanos,
+          (long) (loopDelayNanos * runQueueFraction),
+          seconds,
+          activity,
+          maxShare);
       meanShare += -Math.expm1(-seconds / AVERAGING_SECONDS) * (share.getShare() - meanShare);
     }
     sampledAtNanos = nowNanos;
@@ -175,12 +185,12 @@ public final class ServerPacer {
         Math.min((long) (baseRate * rateShare), ceiling));
   }
 
-  private long sampleDelayNanos(long nowNanos) {
+  private long sampleReadNanos(long nowNanos) {
     long readNanos = 0;
     for (PacedDisk disk : disks) {
       readNanos = Math.max(readNanos, disk.readLatencies.samplePercentileNanos(nowNanos));
     }
-    return loopDelaySampler.samplePercentileNanos(nowNanos) + readNanos;
+    return readNanos;
   }
 
   private Activity getActivity(boolean isOtherGroupsTurn) {

@@ -215,6 +215,18 @@ class PacingTest {
         .orElseThrow();
   }
 
+  /** Each 1% of the base rate adds 2% to the delay. */
+  @ParameterizedTest
+  @CsvSource({"0, 0.4, 0.6", "1, 0.07, 0.2"})
+  void waitForACoreMayGrowByAQuarterAndOtherDelayMayDouble(
+      double runQueueFraction, double minShare, double maxShare) {
+    createBusyServer();
+    pacer.runQueueFraction = runQueueFraction;
+    runServer(60, false, 4000, 100);
+    assertThat(measureMeanRate(rate -> 4000 + 8000 * rate / NETWORK_RATE) / NETWORK_RATE)
+        .isBetween(minShare, maxShare);
+  }
+
   @Test
   void turnOfAnotherGroupDoesNotRaiseTheBaseline() {
     createBusyServer();
@@ -245,7 +257,7 @@ class PacingTest {
     LatencyHistogram delays = new LatencyHistogram();
     LatencySampler sampler = new LatencySampler(delays);
     Executor loop = CompletableFuture.delayedExecutor(50, MILLISECONDS);
-    try (var _ = new LoopDelayProbe(List.of(loop), delays, () -> true)) {
+    try (var _ = new LoopDelayProbe(List.of(loop), delays, _ -> {}, () -> true)) {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(

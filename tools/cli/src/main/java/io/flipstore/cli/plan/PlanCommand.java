@@ -6,6 +6,7 @@ import io.flipstore.cli.UsageException;
 import io.flipstore.localcluster.init.ClusterFiles;
 import io.flipstore.reconciler.sizing.FleetSizing;
 import io.flipstore.reconciler.sizing.Measurements;
+import io.flipstore.reconciler.sizing.MonthlyCost;
 import io.flipstore.reconciler.sizing.ServerCapacity;
 import io.flipstore.reconciler.sizing.SizingInput;
 import io.flipstore.reconciler.sizing.Workload;
@@ -15,7 +16,9 @@ import io.flipstore.server.config.ServerSettings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -139,6 +142,7 @@ final class PlanCommand implements Callable<Integer> {
       description = "Evaluate this fleet size, and exit with 1 if it is too small.")
   private @Nullable Integer serverCount;
 
+  @Mixin private PriceOptions prices;
   @Mixin private OutputOptions output;
 
   @Override
@@ -153,11 +157,24 @@ final class PlanCommand implements Callable<Integer> {
       throw new UsageException(e);
     }
     ObjectNode json = Json.MAPPER.valueToTree(sizing);
-    json.set("alternative", Json.MAPPER.valueToTree(alternative));
+    ObjectNode alternativeJson = Json.MAPPER.valueToTree(alternative);
+    json.set("alternative", alternativeJson);
+    Optional<Function<FleetSizing, MonthlyCost>> costs =
+        prices
+            .findPrices()
+            .map(given ->
+                fleet ->
+                    MonthlyCost.computeCost(
+                        input.withGroupsPerZone(fleet.groupsPerZone()), fleet, given));
+    costs.ifPresent(computeCost -> {
+      json.set("per_month", Json.MAPPER.valueToTree(computeCost.apply(sizing)));
+      alternativeJson.set("per_month", Json.MAPPER.valueToTree(computeCost.apply(alternative)));
+    });
     List<Advice> advice = Advice.computeAdvice(input);
     json.set("advice", Json.MAPPER.valueToTree(advice));
     output.printResult(
-        json, () -> SizingFormatter.formatSizings(sizing, alternative, input.server(), advice));
+        json,
+        () -> SizingFormatter.formatSizings(sizing, alternative, input.server(), advice, costs));
     long minServerCount = Collections.max(sizing.minServerCounts().values());
     if (sizing.serverCount() < minServerCount) {
       output.printProgress(

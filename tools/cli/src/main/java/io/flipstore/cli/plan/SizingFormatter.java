@@ -3,11 +3,13 @@ package io.flipstore.cli.plan;
 import io.flipstore.cli.EnumNames;
 import io.flipstore.reconciler.sizing.FleetSizing;
 import io.flipstore.reconciler.sizing.Limit;
+import io.flipstore.reconciler.sizing.MonthlyCost;
 import io.flipstore.reconciler.sizing.ServerCapacity;
 import io.flipstore.reconciler.sizing.SizingChange;
 import io.flipstore.runtime.ByteSize;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -23,9 +25,14 @@ final class SizingFormatter {
   }
 
   static String formatSizings(
-      FleetSizing first, FleetSizing second, ServerCapacity server, List<Advice> advice) {
+      FleetSizing first,
+      FleetSizing second,
+      ServerCapacity server,
+      List<Advice> advice,
+      Optional<Function<FleetSizing, MonthlyCost>> costs) {
     SizingFormatter formatter = new SizingFormatter(first, second);
     formatter.addRows();
+    costs.ifPresent(formatter::addCosts);
     formatter.addAdvice(server, advice);
     return formatter.text + "\nAll figures are extrapolated from the given sizes and rates.";
   }
@@ -116,6 +123,19 @@ final class SizingFormatter {
     addSizeRow("  Bucket uploads", sizing -> sizing.perDay().bucketUploadBytes());
     addSizeRow("  Bucket downloads", sizing -> sizing.perDay().bucketDownloadBytes());
     addSizeRow("  Cross-zone hedges, at most", sizing -> sizing.perDay().maxCrossZoneBytes());
+  }
+
+  private void addCosts(Function<FleetSizing, MonthlyCost> computeCost) {
+    text.append("Cost per month\n");
+    addCostRow("  Servers", computeCost.andThen(MonthlyCost::servers));
+    addCostRow("  Bucket storage", computeCost.andThen(MonthlyCost::storage));
+    addCostRow("  Bucket requests", computeCost.andThen(MonthlyCost::requests));
+    addCostRow("  Cross-zone traffic", computeCost.andThen(MonthlyCost::crossZone));
+    addCostRow("  Total", computeCost.andThen(MonthlyCost::total));
+  }
+
+  private void addCostRow(String label, Function<FleetSizing, Double> getAmount) {
+    addRow(label, sizing -> String.format(Locale.ROOT, "%,.2f", getAmount.apply(sizing)));
   }
 
   private void addSizeRow(String label, ToLongFunction<FleetSizing> getBytes) {

@@ -38,6 +38,33 @@ class PlanCommandTest {
   }
 
   @Test
+  void pricesGiveAMonthlyCost() throws IOException {
+    String prices =
+        " --servers 200 --server-price 0.5 --storage-price 0.02 --write-request-price 0.005 --read-request-price 0.001 --cross-zone-price 0.02";
+    assertThat(runPlan(FULL_SWAP + prices + " --json")).isZero();
+    JsonNode cost = Json.MAPPER.readTree(output.toString()).get("per_month");
+
+    assertThat(cost.get("servers").asDouble()).isEqualTo(200 * 730 * 0.5);
+    // Five builds of 20,500 GB.
+    assertThat(cost.get("storage").asDouble()).isEqualTo(2_050);
+    // 60.83 builds of 610,948 files, each with one write and seven reads.
+    assertThat(cost.get("requests").asDouble()).isEqualTo(445.99);
+    // 518.4 GB on each of 30.42 days.
+    assertThat(cost.get("cross_zone").asDouble()).isEqualTo(315.36);
+    assertThat(runPlan(FULL_SWAP + prices)).isZero();
+    assertThat(output.toString()).containsPattern("Total +75,811.35 +75,922.85");
+  }
+
+  @Test
+  void costNeedsAValidPrice() {
+    assertThat(runPlan(FULL_SWAP)).isZero();
+    assertThat(output.toString()).doesNotContain("Cost");
+
+    assertThat(runPlan(FULL_SWAP + " --storage-price NaN")).isEqualTo(2);
+    assertThat(errors.toString()).contains("--storage-price");
+  }
+
+  @Test
   void patchesReduceDownloadsButNotDiskWrites() throws IOException {
     // Both rates are at most the base rates, so that the hardware sets the pace.
     String fleet = WORKLOAD.replace("100MB", "25MB --staging-rate 100MB --json --servers 2400");

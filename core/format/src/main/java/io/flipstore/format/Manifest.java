@@ -118,6 +118,21 @@ public record Manifest(
         content);
   }
 
+  public Manifest withPartitions(List<PartitionInfo> entries) {
+    return new Manifest(
+        formatVersion,
+        table,
+        buildId,
+        hashSeed,
+        createdAt,
+        keyColumn,
+        valueColumns,
+        entries,
+        statistics,
+        baseBuildId,
+        content);
+  }
+
   public Manifest withContent(ContentSummary summary) {
     return new Manifest(
         formatVersion,

@@ -26,15 +26,19 @@ public final class BuildMarker implements AutoCloseable {
 
   private final BlobStore store;
   private final String key;
-  private final byte[] content =
-      "{\"format_version\": 1, \"builder_id\": \"%s\"}\n"
-          .formatted(UUID.randomUUID())
-          .getBytes(UTF_8);
+  private final byte[] content;
   private final Future<?> refreshTask;
   private boolean isClosed;
   private boolean isLost;
 
   BuildMarker(BlobStore store, String key, Duration refreshInterval) throws IOException {
+    this(store, key, refreshInterval, UUID.randomUUID().toString());
+  }
+
+  private BuildMarker(BlobStore store, String key, Duration refreshInterval, String builderId)
+      throws IOException {
+    content =
+        "{\"format_version\": 1, \"builder_id\": \"%s\"}\n".formatted(builderId).getBytes(UTF_8);
     this.store = store;
     this.key = key;
     if (!ExclusiveObjects.claimObject(store, key, content)) {
@@ -44,6 +48,11 @@ public final class BuildMarker implements AutoCloseable {
     refreshTask =
         TIMER.scheduleWithFixedDelay(
             this::refreshMarker, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** All copies of one build write the same files, so one takes over the marker of another. */
+  public static BuildMarker claimForCopy(BlobStore store, String key) throws IOException {
+    return new BuildMarker(store, key, REFRESH_INTERVAL, "copy");
   }
 
   private synchronized void refreshMarker() {
@@ -71,7 +80,7 @@ public final class BuildMarker implements AutoCloseable {
    * Fails if the marker was deleted or replaced, because the build's files may then be missing or
    * belong to another builder. If the store is unavailable, the last refresh decides.
    */
-  synchronized void checkOwned() throws IOException {
+  public synchronized void checkOwned() throws IOException {
     refreshMarker();
     if (isLost) {
       throw new IOException(

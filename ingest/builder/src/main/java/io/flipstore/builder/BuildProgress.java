@@ -11,7 +11,8 @@ public interface BuildProgress {
     WRITING,
     LOCATING_DUPLICATES,
     VERIFYING,
-    COMPARING
+    COMPARING,
+    COPYING
   }
 
   void reportProgress(Phase phase, double fraction);

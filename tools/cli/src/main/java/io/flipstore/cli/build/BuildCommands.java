@@ -10,7 +10,8 @@ public final class BuildCommands {
           VerifyCommand.class,
           InspectCommand.class,
           DiffCommand.class,
-          ExportCommand.class);
+          ExportCommand.class,
+          CopyCommand.class);
 
   private BuildCommands() {}
 }

@@ -27,7 +27,9 @@ final class ParquetValues {
     return switch (schema.type()) {
       case BOOLEAN -> {
         boolean[] values = reader.getBooleans();
-        yield convertValues(schema, index -> values[index]);
+        yield schema.logicalType() == null
+            ? (index, target) -> target.setBoolean(values[index])
+            : convertValues(schema, index -> values[index]);
       }
       case FLOAT -> {
         float[] values = reader.getFloats();

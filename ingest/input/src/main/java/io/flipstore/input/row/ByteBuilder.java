@@ -1,9 +1,18 @@
 package io.flipstore.input.row;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A reusable, growing byte array. Not thread-safe. */
 public final class ByteBuilder {
+  /** {@link #appendBytes} is fastest if the source has this many bytes from the offset. */
+  static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_LONG_CHARACTERS = 20;
 
   private byte[] array = new byte[64];
@@ -32,25 +41,20 @@ public final class ByteBuilder {
   }
 
   public void appendBytes(byte[] source, int offset, int count) {
-    reserveBytes(count);
-    System.arraycopy(source, offset, array, length, count);
+    reserveBytes(Math.max(count, SHORT_COPY_BYTES));
+    if (count <= SHORT_COPY_BYTES && offset <= source.length - SHORT_COPY_BYTES) {
+      // A copy of constant size needs no call, and no branch that depends on the field's length.
+      WORDS.set(array, length, (long) WORDS.get(source, offset));
+      WORDS.set(array, length + Long.BYTES, (long) WORDS.get(source, offset + Long.BYTES));
+    } else {
+      System.arraycopy(source, offset, array, length, count);
+    }
     length += count;
   }
 
   void appendDecimal(long value) {
     reserveBytes(MAX_LONG_CHARACTERS);
-    int end = length + MAX_LONG_CHARACTERS;
-    int start = end;
-    // Negative arithmetic also covers Long.MIN_VALUE.
-    long remaining = value < 0 ? value : -value;
-    do {
-      array[--start] = (byte) ('0' - remaining % 10);
-      remaining /= 10;
-    } while (remaining != 0);
-    if (value < 0) {
-      array[--start] = '-';
-    }
-    appendBytes(array, start, end - start);
+    length = NumberOutput.outputLong(value, array, length);
   }
 
   private void reserveBytes(int count) {

@@ -46,11 +46,12 @@ public final class ByteSearch {
   /** Returns the index of the first byte that a JSON string must escape, or {@code end}. */
   static int findJsonEscape(byte[] array, int start, int end) {
     int index = start;
-    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+    // Most fields are short, so a word may extend past the end.
+    for (; index < end && index <= array.length - Long.BYTES; index += Long.BYTES) {
       long word = (long) WORDS.get(array, index);
       long matches = matchEqual(word, '"') | matchEqual(word, '\\') | matchLess(word, ' ');
       if (matches != 0) {
-        return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+        return Math.min(end, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);
       }
     }
     while (index < end
@@ -59,7 +60,7 @@ public final class ByteSearch {
         && (array[index] & 0xff) >= ' ') {
       index++;
     }
-    return index;
+    return Math.min(end, index);
   }
 
   private static long matchEqual(long word, int value) {

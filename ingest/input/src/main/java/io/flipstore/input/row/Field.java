@@ -35,6 +35,10 @@ public final class Field {
   public static final String NESTING_PROBLEM =
       "a value is nested too deeply; the limit is " + MAX_NESTING_DEPTH + " levels";
   private static final byte[] NULL_LITERAL = "null".getBytes(UTF_8);
+  private static final byte[] BOOLEAN_LITERALS =
+      Arrays.copyOf("truefalse".getBytes(UTF_8), 2 * ByteBuilder.SHORT_COPY_BYTES);
+  private static final int TRUE_LENGTH = "true".length();
+  private static final int FALSE_LENGTH = "false".length();
 
   private final ByteBuilder scratch = new ByteBuilder();
   private @Nullable Field child;
@@ -43,6 +47,9 @@ public final class Field {
   byte[] array = NULL_LITERAL;
   int offset;
   int length;
+
+  /** Whether {@link #setLong} set the value, whose form then needs no inspection. */
+  boolean isLong;
 
   public void setNull() {
     setSlice(Type.NULL, NULL_LITERAL, 0, 0);
@@ -66,10 +73,15 @@ public final class Field {
     setSlice(Type.FLOATING_POINT, source, sourceOffset, sourceLength);
   }
 
+  public void setBoolean(boolean value) {
+    setJson(BOOLEAN_LITERALS, value ? 0 : TRUE_LENGTH, value ? TRUE_LENGTH : FALSE_LENGTH);
+  }
+
   public void setLong(long value) {
     scratch.clear();
     scratch.appendDecimal(value);
     setJson(scratch.getArray(), 0, scratch.getLength());
+    isLong = true;
   }
 
   /**
@@ -85,8 +97,8 @@ public final class Field {
       setBinary(bytes, 0, bytes.length);
     } else if (value instanceof Number number) {
       setNumber(number);
-    } else if (value instanceof Boolean) {
-      setString(Type.JSON, value.toString());
+    } else if (value instanceof Boolean flag) {
+      setBoolean(flag);
     } else if (value instanceof List<?> list) {
       setList(list);
     } else if (value instanceof Map<?, ?> map) {
@@ -242,6 +254,7 @@ public final class Field {
       type = newType;
       array = source;
     }
+    isLong = false;
     offset = sourceOffset;
     length = sourceLength;
   }

@@ -16,7 +16,7 @@ public final class RowEncoder {
   private final KeyEncoder keyEncoder;
   private final Field key;
   private final Field[] values;
-  private final byte[][] memberPrefixes;
+  private final ByteBuilder[] memberPrefixes;
   private final Field storedValue;
   private final ByteBuilder jsonObject = new ByteBuilder();
   private final RowStatistics statistics;
@@ -33,7 +33,7 @@ public final class RowEncoder {
     values = mapping.valueIndexes().stream().map(this::getField).toArray(Field[]::new);
     storedValue = values.length == 1 ? values[0] : new Field();
     statistics = new RowStatistics(values.length);
-    memberPrefixes = new byte[values.length][];
+    memberPrefixes = new ByteBuilder[values.length];
     Arrays.setAll(
         memberPrefixes, index -> createMemberPrefix(index, mapping.valueNames().get(index)));
   }
@@ -103,19 +103,20 @@ public final class RowEncoder {
   private void encodeJsonObject() {
     jsonObject.clear();
     for (int index = 0; index < values.length; index++) {
-      jsonObject.appendBytes(memberPrefixes[index]);
+      jsonObject.appendBytes(
+          memberPrefixes[index].getArray(), 0, memberPrefixes[index].getLength());
       values[index].appendJsonTo(jsonObject);
     }
     jsonObject.appendByte('}');
     storedValue.setJson(jsonObject.getArray(), 0, jsonObject.getLength());
   }
 
-  private static byte[] createMemberPrefix(int index, String name) {
+  private static ByteBuilder createMemberPrefix(int index, String name) {
     ByteBuilder prefix = new ByteBuilder();
     byte[] nameBytes = name.getBytes(UTF_8);
     prefix.appendByte(index == 0 ? '{' : ',');
     JsonStrings.appendQuoted(prefix, nameBytes, 0, nameBytes.length);
     prefix.appendByte(':');
-    return Arrays.copyOf(prefix.getArray(), prefix.getLength());
+    return prefix;
   }
 }

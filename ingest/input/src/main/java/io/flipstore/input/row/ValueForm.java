@@ -2,7 +2,6 @@ package io.flipstore.input.row;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,12 +32,12 @@ enum ValueForm {
   private static final int DATE_BYTES = "2000-01-01".length();
   private static final Pattern INTEGER_AS_FLOAT_PATTERN =
       Pattern.compile("-?(\\d+\\.0+|\\d([.,]\\d+)?[eE]\\+?\\d+)");
-  private static final byte[][] MISSING_TEXTS =
+  private static final long[] MISSING_TEXTS =
       Stream.of(
               "", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "#N/A", "NULL", "null", "None", "\\N",
               "[]", "{}")
-          .map(text -> text.getBytes(US_ASCII))
-          .toArray(byte[][]::new);
+          .mapToLong(text -> packText(text.getBytes(US_ASCII), 0, text.length()))
+          .toArray();
 
   String getStoredName() {
     return name().toLowerCase(Locale.ROOT);
@@ -56,6 +55,9 @@ enum ValueForm {
   }
 
   static ValueForm classifyField(Field field) {
+    if (field.isLong) {
+      return INTEGER;
+    }
     byte[] text = field.array;
     int start = field.offset;
     int end = start + Math.min(field.length, MAX_INSPECTED_BYTES);
@@ -82,13 +84,22 @@ enum ValueForm {
   }
 
   private static boolean isMissing(byte[] text, int start, int end) {
-    for (byte[] missingText : MISSING_TEXTS) {
-      if (missingText.length == end - start
-          && Arrays.equals(text, start, end, missingText, 0, missingText.length)) {
+    long packed = packText(text, start, end);
+    for (long missingText : MISSING_TEXTS) {
+      if (missingText == packed) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns a number that identifies a text of up to seven bytes. */
+  private static long packText(byte[] text, int start, int end) {
+    long packed = 1;
+    for (int index = start; index < end; index++) {
+      packed = packed << Byte.SIZE | Byte.toUnsignedLong(text[index]);
+    }
+    return packed;
   }
 
   /** An exponent alone needs a sign, because {@code 12e4} is more often a hexadecimal id. */

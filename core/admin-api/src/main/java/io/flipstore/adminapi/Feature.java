@@ -8,6 +8,9 @@ public enum Feature {
   /** Older servers and coordinators cannot read files with a value dictionary. */
   FILE_FORMAT_2(1, "File format 2"),
 
+  /** An older leader would forget the limits, and publish without them. */
+  CHANGE_LIMITS(1, "A limit on removed or changed keys"),
+
   /** An older leader would keep the zone and grant it leases. */
   ZONE_REMOVAL(1, "Removing a zone");
 

@@ -1,6 +1,7 @@
 package io.flipstore.reconciler;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.state.BuildContent;
 import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.ColumnSummary;
 import java.util.List;
@@ -25,10 +26,41 @@ public record BuildDescription(
     @Nullable Long contentDigest,
     Map<String, Long> keyFormCounts,
     List<ColumnSummary> valueStatistics,
-    long savedBytes) {
+    long savedBytes,
+    BuildContent content) {
   public BuildDescription {
     valueColumns = List.copyOf(valueColumns);
     partitionBytes = List.copyOf(partitionBytes);
+  }
+
+  /** Describes a build whose manifest does not summarize its content. */
+  public BuildDescription(
+      BuildId buildId,
+      long hashSeed,
+      int formatVersion,
+      long recordCount,
+      long builtAtMillis,
+      String keyColumn,
+      List<String> valueColumns,
+      List<Long> partitionBytes,
+      @Nullable Long contentDigest,
+      Map<String, Long> keyFormCounts,
+      List<ColumnSummary> valueStatistics,
+      long savedBytes) {
+    this(
+        buildId,
+        hashSeed,
+        formatVersion,
+        recordCount,
+        builtAtMillis,
+        keyColumn,
+        valueColumns,
+        partitionBytes,
+        contentDigest,
+        keyFormCounts,
+        valueStatistics,
+        savedBytes,
+        BuildContent.NONE);
   }
 
   /** Describes a build whose manifest has no content digest, column statistics or patches. */
@@ -70,6 +102,7 @@ public record BuildDescription(
         contentDigest,
         keyFormCounts,
         valueStatistics,
-        savedBytes);
+        savedBytes,
+        content);
   }
 }

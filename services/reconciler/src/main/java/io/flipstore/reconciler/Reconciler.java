@@ -350,6 +350,9 @@ public final class Reconciler {
 
   /** Sets the policy of a table, which need not have been published yet. */
   public void setPolicy(String table, TablePolicy policy) {
+    if (policy.hasChangeLimit()) {
+      enableFeature(Feature.CHANGE_LIMITS);
+    }
     cluster.getOrCreateTable(table).setPolicy(policy);
     cluster.requestRevision();
     cluster.events.addInfo("Changed the policy of table %s", table);

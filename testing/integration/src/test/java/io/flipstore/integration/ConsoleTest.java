@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.heartbeat.ServerResources;
+import io.flipstore.adminapi.status.ChangeCounts;
 import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.ProcessStatus;
@@ -288,6 +289,7 @@ class ConsoleTest {
             100,
             5000,
             0,
+            new ChangeCounts(new BuildId(1), 1_234_567, 2_345_678, 34_567_890),
             8,
             false,
             new VersionTimings(0, 0, 0L, 0L, Map.of(), null, 600_000L, 90_000L),

@@ -1,6 +1,9 @@
 package io.flipstore.adminapi.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.flipstore.protocol.BuildId;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredBytesPerServer the largest share of one server
  * @param estimatedMillis the estimated duration of the swap
  * @param phase a {@link SwapPhase} when {@code state} is WAITING; null from releases before 0.3.0
+ * @param changes for a dry run, one entry for each table that has a version
  */
 public record PublishResult(
     String table,
@@ -23,7 +27,12 @@ public record PublishResult(
     long requiredBytes,
     long requiredBytesPerServer,
     long estimatedMillis,
-    @Nullable String phase) {
+    @Nullable String phase,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PlannedChanges> changes) {
+  public PublishResult {
+    changes = Objects.requireNonNullElse(changes, List.of());
+  }
+
   /** How far the request has come. */
   public enum State {
     /** Dry run only: the publish would be accepted now. */
@@ -58,7 +67,8 @@ public record PublishResult(
         requiredBytes,
         requiredBytesPerServer,
         estimatedMillis,
-        state == State.WAITING ? SwapPhase.ADMISSION : null);
+        state == State.WAITING ? SwapPhase.ADMISSION : null,
+        List.of());
   }
 
   /**
@@ -74,7 +84,7 @@ public record PublishResult(
                 ? ""
                 : ", and requests to the bucket are being retried after " + bucketError);
     return new PublishResult(
-        table, buildId, State.WAITING, null, reason, 0, 0, 0, SwapPhase.CHECKS);
+        table, buildId, State.WAITING, null, reason, 0, 0, 0, SwapPhase.CHECKS, List.of());
   }
 
   /** Returns an answer that has no version number and no sizes. */
@@ -98,6 +108,21 @@ public record PublishResult(
         requiredBytes,
         requiredBytesPerServer,
         estimatedMillis,
-        phase);
+        phase,
+        changes);
+  }
+
+  public PublishResult withChanges(List<PlannedChanges> newChanges) {
+    return new PublishResult(
+        table,
+        buildId,
+        state,
+        version,
+        reason,
+        requiredBytes,
+        requiredBytesPerServer,
+        estimatedMillis,
+        phase,
+        newChanges);
   }
 }

@@ -1,6 +1,7 @@
 package io.flipstore.adminapi.status;
 
 import java.time.Duration;
+import java.util.Objects;
 
 /**
  * The per-table limits on publishes and swaps.
@@ -20,6 +21,12 @@ import java.time.Duration;
  * @param retainedBuildCount how many of the newest builds, failed ones included, stay in the bucket
  * @param retainedBuildAgeMillis how long after its publish such a build stays; builds that are
  *     served and the rollback target always stay
+ * @param maxRemovedRatio a publish is refused if it removes more than this fraction of the live
+ *     keys, or if that fraction is unknown. 1 turns the check off, and is the default because
+ *     tables that renumber their keys are ordinary; lower it for a table with stable keys. See
+ *     journal/change-counts.md.
+ * @param maxChangedRatio the same for the keys whose values change. Off by default because tables
+ *     in which all values change are ordinary; lower it for a table with stable values.
  */
 public record TablePolicy(
     double minRecordCountRatio,
@@ -29,11 +36,18 @@ public record TablePolicy(
     double minHitRateRatio,
     boolean prefersErrorsToStaleData,
     int retainedBuildCount,
-    long retainedBuildAgeMillis) {
+    long retainedBuildAgeMillis,
+    Double maxRemovedRatio,
+    Double maxChangedRatio) {
   public static final TablePolicy DEFAULTS =
       new TablePolicy(0.5, 3_000, 200, 0.02, 0.5, false, 5, Duration.ofDays(7).toMillis());
 
   public TablePolicy {
+    // Releases up to 0.4.0 omit both.
+    maxRemovedRatio = Objects.requireNonNullElse(maxRemovedRatio, 1.0);
+    maxChangedRatio = Objects.requireNonNullElse(maxChangedRatio, 1.0);
+    checkFraction("max_removed_ratio", maxRemovedRatio);
+    checkFraction("max_changed_ratio", maxChangedRatio);
     checkFraction("min_record_count_ratio", minRecordCountRatio);
     checkFraction("max_error_rate_increase", maxErrorRateIncrease);
     checkFraction("min_hit_rate_ratio", minHitRateRatio);
@@ -41,6 +55,33 @@ public record TablePolicy(
     checkMinimum("min_lookup_count", minLookupCount, 1);
     checkMinimum("retained_build_count", retainedBuildCount, 0);
     checkMinimum("retained_build_age_millis", retainedBuildAgeMillis, 0);
+  }
+
+  /** Creates a policy without limits on removed and changed keys. */
+  public TablePolicy(
+      double minRecordCountRatio,
+      long soakMillis,
+      long minLookupCount,
+      double maxErrorRateIncrease,
+      double minHitRateRatio,
+      boolean prefersErrorsToStaleData,
+      int retainedBuildCount,
+      long retainedBuildAgeMillis) {
+    this(
+        minRecordCountRatio,
+        soakMillis,
+        minLookupCount,
+        maxErrorRateIncrease,
+        minHitRateRatio,
+        prefersErrorsToStaleData,
+        retainedBuildCount,
+        retainedBuildAgeMillis,
+        1.0,
+        1.0);
+  }
+
+  public boolean hasChangeLimit() {
+    return maxRemovedRatio < 1 || maxChangedRatio < 1;
   }
 
   private static void checkFraction(String name, double value) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacement null unless the outcome is LIVE and the builds are no longer the published
  *     ones
  * @param savedBytes what the build's patches save of the download of one copy
+ * @param changes null if the builder recorded none
  * @param leaseRemainingMillis the shortest lease that a live server holds on this version
  * @param zones the download progress, while the outcome is pending
  * @param blockers the servers that hold the swap back, worst first, at most ten
@@ -39,6 +40,7 @@ public record VersionStatus(
     long recordCount,
     long sizeBytes,
     long savedBytes,
+    @Nullable ChangeCounts changes,
     int partitionCount,
     boolean isPurged,
     VersionTimings timings,

@@ -1,9 +1,12 @@
 package io.flipstore.coordinator.bucket;
 
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.status.ChangeCounts;
+import io.flipstore.format.ContentSummary;
 import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionInfo;
+import io.flipstore.format.RowChanges;
 import io.flipstore.format.UnsupportedFormatException;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
@@ -13,6 +16,7 @@ import io.flipstore.objectstore.ConditionalWriteIgnoredException;
 import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.state.BuildContent;
 import io.flipstore.reconciler.state.ColumnSummary;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
@@ -106,7 +110,22 @@ final class BuildChecker {
                     column.rowCount(),
                     column.formCounts()))
             .toList(),
-        manifest.getSavedBytes());
+        manifest.getSavedBytes(),
+        describeContent(manifest.content()));
+  }
+
+  private static BuildContent describeContent(ContentSummary content) {
+    RowChanges changes = content.changes();
+    return changes == null
+        ? new BuildContent(content.topValueRatio(), null, null)
+        : new BuildContent(
+            content.topValueRatio(),
+            new ChangeCounts(
+                changes.againstBuildId(),
+                changes.addedCount(),
+                changes.removedCount(),
+                changes.changedCount()),
+            changes.baseTopValueRatio());
   }
 
   private Manifest readManifest(String table, BuildId buildId) throws IOException {

@@ -30,6 +30,7 @@ const VERSION_COLUMNS = [
   "Published",
   "Records",
   "Size",
+  "Changes",
   "p90 / p99 before",
   "p90 / p99 during",
   "Reason",
@@ -235,6 +236,7 @@ function createVersionCells(version) {
     [formatTime(version.timings.published_at_millis)],
     [formatCount(version.record_count)],
     [formatBytes(version.size_bytes)],
+    [formatChanges(version.changes)],
     [formatWorstLatency(version.latency?.before)],
     [formatWorstLatency(version.latency?.during)],
     [
@@ -242,6 +244,13 @@ function createVersionCells(version) {
         (version.replacement?.outcome === "rolled_back" ? version.replacement.reason : ""),
     ],
   ];
+}
+
+/** @param {VersionStatus["changes"]} changes */
+function formatChanges(changes) {
+  return changes
+    ? `${formatCount(changes.added_count)} added, ${formatCount(changes.removed_count)} removed, ${formatCount(changes.changed_count)} changed against ${changes.against_build_id}`
+    : UNKNOWN;
 }
 
 /** @param {WorstLatency | null | undefined} worst */

@@ -80,6 +80,12 @@ interface VersionStatus {
   phase?: string | null;
   reason: string | null;
   record_count: number;
+  changes?: {
+    against_build_id: string;
+    added_count: number;
+    removed_count: number;
+    changed_count: number;
+  } | null;
   size_bytes: number;
   partition_count: number;
   dataset: string | null;

@@ -169,9 +169,14 @@ final class PublishChecks {
       }
     }
     Version reference = table.findCurrentVersion();
-    return reference == null || request.isForced()
-        ? null
-        : addForceHint(BuildComparison.findDifference(reference, build));
+    if (reference == null || request.isForced()) {
+      return null;
+    }
+    String difference = BuildComparison.findDifference(reference, build);
+    return addForceHint(
+        difference != null
+            ? difference
+            : ContentChecks.findRejection(reference, getCurrentVersions(table), build));
   }
 
   private static @Nullable String addForceHint(@Nullable String difference) {

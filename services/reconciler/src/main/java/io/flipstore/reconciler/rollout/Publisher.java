@@ -245,7 +245,10 @@ public final class Publisher {
   public PublishResult dryRunPublish(
       DatasetPublishRequest request, NavigableMap<String, BuildDescription> builds) {
     checkMembership(request);
-    return admission.decideAdmission(request, builds, getWaitingRequests()).result();
+    return admission
+        .decideAdmission(request, builds, getWaitingRequests())
+        .result()
+        .withChanges(ContentChecks.describeChanges(cluster, builds));
   }
 
   /** Returns one result for each table of each waiting request. */

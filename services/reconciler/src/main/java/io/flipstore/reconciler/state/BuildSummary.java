@@ -28,8 +28,10 @@ public record BuildSummary(
     @Nullable Long contentDigest,
     Map<String, Long> keyFormCounts,
     List<ColumnSummary> valueStatistics,
-    long savedBytes) {
+    long savedBytes,
+    BuildContent content) {
   public BuildSummary {
+    content = Objects.requireNonNullElse(content, BuildContent.NONE); // Release 0.4.0 omits it.
     keyFormCounts = Objects.requireNonNullElse(keyFormCounts, Map.of()); // Release 0.2.0 omits it.
     valueStatistics =
         Objects.requireNonNullElse(valueStatistics, List.of()); // Absent in state format 1.
@@ -63,6 +65,7 @@ public record BuildSummary(
         contentDigest,
         keyFormCounts,
         statistics,
-        savedBytes);
+        savedBytes,
+        content);
   }
 }

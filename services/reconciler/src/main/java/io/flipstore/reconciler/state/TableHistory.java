@@ -79,6 +79,7 @@ public record TableHistory(
         build.contentDigest(),
         Map.of(),
         List.of(),
-        build.savedBytes());
+        build.savedBytes(),
+        build.content());
   }
 }

@@ -147,6 +147,7 @@ public final class StatusReporter {
         build.recordCount(),
         build.sizeBytes(),
         build.savedBytes(),
+        build.content().changes(),
         build.partitionCount(),
         version.hasFlag(VersionRecord.Flag.PURGED),
         getTimings(version, record, stall != null),

@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +60,37 @@ class PipelineTest {
     runCommand("purge identity --yes --wait");
     runRefresh(config, "run-1", cookies, segments).assertSuccess();
     assertThat(runCommand("purge segments --yes --wait").get("kept_build_ids")).hasSize(1);
+  }
+
+  @Test
+  void publishShowsAndLimitsWhatABuildChanges() throws Exception {
+    String first =
+        runCommand("push scores --wait", writeRows(0, 200, key -> "v" + key))
+            .get("build_id")
+            .asText();
+    String collapsed =
+        runCommand("build scores", writeRows(0, 200, _ -> "[1]")).get("build_id").asText();
+    assertThat(
+            CLUSTER.runInProcess("publish scores --dry-run", collapsed).assertExitCode(1).stderr())
+        .contains(
+            "100.0% of the keys have one value",
+            "0 added, 0 removed, 200 changed against build " + first + ", which is live");
+
+    runCommand("policy scores --max-removed-ratio 0.1");
+    Path shifted = writeRows(30, 210, key -> (key == 99 ? "w" : "v") + key);
+    assertThat(CLUSTER.runInProcess("push scores", shifted).assertExitCode(1).stderr())
+        .contains("10 added, 30 removed, 1 changed", "removes 30 of the 200 keys of version 1");
+    JsonNode report = runCommand("push scores --force --wait", shifted);
+
+    assertThat(report.at("/changes/removed_count").asInt()).isEqualTo(30);
+    assertThat(CLUSTER.runInProcess("versions scores").stdout())
+        .contains("+10 -30 ~1 against " + first);
+    assertThat(
+            CLUSTER
+                .runInProcess("publish scores --dry-run --force", collapsed)
+                .assertSuccess()
+                .stdout())
+        .contains(first + ", but the live build is " + report.get("build_id").asText());
   }
 
   @Test
@@ -147,6 +181,14 @@ class PipelineTest {
     prepareWait()
         .untilAsserted(() -> Commands.runFlipstore("status", "--config", config).assertSuccess());
     return config;
+  }
+
+  private static Path writeRows(int startKey, int endKey, IntFunction<String> values)
+      throws IOException {
+    return CLUSTER.writeCsv(
+        IntStream.range(startKey, endKey)
+            .boxed()
+            .collect(Collectors.toMap(key -> "k" + key, values::apply)));
   }
 
   private static String buildTable(String table) throws IOException {

@@ -19,6 +19,19 @@ final class PolicyCommand extends TableCommand {
   private @Nullable Double minRecordCountRatio;
 
   @Option(
+      names = "--max-removed-ratio",
+      paramLabel = "RATIO",
+      description = "Refuse a version that removes more than this share of the live keys. 1: off.")
+  private @Nullable Double maxRemovedRatio;
+
+  @Option(
+      names = "--max-changed-ratio",
+      paramLabel = "RATIO",
+      description =
+          "Refuse a version that changes more than this share of the live values. 1: off.")
+  private @Nullable Double maxChangedRatio;
+
+  @Option(
       names = "--soak-time",
       paramLabel = "DURATION",
       description = "How long the first flipped zone is observed, if it has traffic.")
@@ -65,6 +78,8 @@ final class PolicyCommand extends TableCommand {
   void runCommand(CoordinatorClient client) {
     Map<String, Object> changes = new TreeMap<>();
     addChange(changes, "min_record_count_ratio", minRecordCountRatio);
+    addChange(changes, "max_removed_ratio", maxRemovedRatio);
+    addChange(changes, "max_changed_ratio", maxChangedRatio);
     addChange(changes, "soak_millis", soakTime);
     addChange(changes, "min_lookup_count", minLookupCount);
     addChange(changes, "max_error_rate_increase", maxErrorRateIncrease);
@@ -88,6 +103,8 @@ final class PolicyCommand extends TableCommand {
   private static String formatPolicy(TablePolicy policy) {
     TextTable text = new TextTable("SETTING", "VALUE");
     text.addRow("min-record-count-ratio", policy.minRecordCountRatio());
+    text.addRow("max-removed-ratio", policy.maxRemovedRatio());
+    text.addRow("max-changed-ratio", policy.maxChangedRatio());
     text.addRow("soak-time", Durations.format(Duration.ofMillis(policy.soakMillis())));
     text.addRow("min-lookup-count", policy.minLookupCount());
     text.addRow("max-error-rate-increase", policy.maxErrorRateIncrease());

@@ -14,7 +14,7 @@ final class PublishOptions {
   @Option(
       names = "--force",
       description =
-          "Skip the checks on record count, columns and build time, never those on integrity.")
+          "Skip the checks on record count, columns, changes and build time, never those on integrity.")
   private boolean isForced;
 
   @Option(

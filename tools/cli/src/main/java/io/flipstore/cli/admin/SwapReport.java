@@ -2,6 +2,7 @@ package io.flipstore.cli.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.status.ChangeCounts;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.Replacement;
 import io.flipstore.adminapi.status.SwapLatency;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param version null if the request has not taken a version number
  * @param builds the build of every table, for a version of a dataset
  * @param savedBytes what patches save of the download of one copy; known only after waiting
+ * @param changes known only after waiting
  */
 record SwapReport(
     String table,
@@ -31,6 +33,7 @@ record SwapReport(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dataset,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BuildId> builds,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long savedBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChangeCounts changes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SwapLatency latency) {
   static SwapReport fromResult(PublishResult result) {
     SwapOutcome outcome =
@@ -43,6 +46,7 @@ record SwapReport(
         result.reason(),
         null,
         Map.of(),
+        null,
         null,
         null);
   }
@@ -61,6 +65,7 @@ record SwapReport(
         status.dataset(),
         status.datasetBuilds(),
         status.savedBytes(),
+        status.changes(),
         status.latency());
   }
 

@@ -5,6 +5,7 @@ import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.cli.EnumNames;
+import io.flipstore.cli.build.ChangeFormatter;
 import io.flipstore.runtime.ByteSize;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -30,6 +31,7 @@ final class VersionsCommand extends TableOrDatasetCommand {
             "OUTCOME",
             "RECORDS",
             "SIZE",
+            "CHANGES",
             "PUBLISHED",
             "P90/P99 BEFORE",
             "P90/P99 DURING",
@@ -45,6 +47,7 @@ final class VersionsCommand extends TableOrDatasetCommand {
           EnumNames.formatName(version.outcome()),
           Formats.formatCount(version.recordCount()),
           ByteSize.format(version.sizeBytes()),
+          ChangeFormatter.formatCell(version.changes()),
           Formats.formatTime(version.timings().publishedAtMillis()),
           LatencyFormatter.formatCell(latency.before()),
           LatencyFormatter.formatCell(latency.during()),

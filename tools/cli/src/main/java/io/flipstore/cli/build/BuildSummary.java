@@ -1,7 +1,9 @@
 package io.flipstore.cli.build;
 
+import io.flipstore.adminapi.status.ChangeCounts;
 import io.flipstore.format.InputSnapshot;
 import io.flipstore.format.Manifest;
+import io.flipstore.format.RowChanges;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.PrintableText;
 import io.flipstore.runtime.ByteSize;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The result of {@code build}.
  *
  * @param savedBytes what patches save of the download of one copy
+ * @param changes null without a readable base
  */
 public record BuildSummary(
     String table,
@@ -20,18 +23,24 @@ public record BuildSummary(
     long recordCount,
     long sizeBytes,
     long savedBytes,
+    @Nullable ChangeCounts changes,
     int partitionCount,
     String keyColumn,
     List<String> valueColumns,
     @Nullable InputSnapshot inputSnapshot) {
 
   public static BuildSummary of(Manifest manifest) {
+    RowChanges rows = manifest.content().changes();
     return new BuildSummary(
         manifest.table(),
         manifest.buildId(),
         manifest.getRecordCount(),
         manifest.getSizeBytes(),
         manifest.getSavedBytes(),
+        rows == null
+            ? null
+            : new ChangeCounts(
+                rows.againstBuildId(), rows.addedCount(), rows.removedCount(), rows.changedCount()),
         manifest.getPartitionCount(),
         manifest.keyColumn(),
         manifest.valueColumns(),
@@ -40,6 +49,11 @@ public record BuildSummary(
 
   /** Names the columns, so that a wrong default is noticed. */
   public String formatText() {
+    return formatBuild()
+        + (changes == null ? "" : "\nKeys: " + ChangeFormatter.formatCounts(changes));
+  }
+
+  private String formatBuild() {
     return String.format(
         Locale.ROOT,
         "Built %s: build_id %s (records: %,d; size: %s; %spartitions: %d; key: %s; value: %s)%s",

@@ -37,6 +37,9 @@ would never be in the processor's cache. Each file still stores a copy, 8 kB for
 **The sample** is the records with the lowest hashes. It is uniform and does not depend on the builder, so both builders write the same files. A fifth of it is held out for the decision,
 since a new dictionary always looks better than the inherited one on the values that it has learned from.
 
+**Deleted rows.** A symbol can be a whole value, such as an address that four keys share, and an inherited dictionary would keep it after a purge. A higher minimum count only makes that rarer.
+Learning anew whenever a symbol has gone would end the patches of any table with dates. So a symbol that the new sample does not use keeps its code and loses its text, and all other values keep their bytes.
+
 **What the constants gained.** Letting a join wait while another in its context gains four times more took the lists from 12.4 to 11.4 bytes, and halved their dictionary.
 A bonus for fewer symbols, from 0 to 1 bit each, changed no size by more than 1 byte in 12, and no time beyond the noise.
 

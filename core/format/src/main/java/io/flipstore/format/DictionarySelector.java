@@ -43,7 +43,10 @@ public final class DictionarySelector {
         DictionaryTrainer.trainDictionary(
             entries.stream().skip(heldOutCount).map(ValueSample.Entry::value).toList(),
             rowsPerFile);
-    return selector.chooseSmaller(inherited, selector.chooseSmaller(ValueDictionary.NONE, learned));
+    ValueDictionary scrubbed =
+        DictionaryScrubber.scrubDictionary(
+            inherited, entries.stream().map(ValueSample.Entry::value).toList());
+    return selector.chooseSmaller(scrubbed, selector.chooseSmaller(ValueDictionary.NONE, learned));
   }
 
   private ValueDictionary chooseSmaller(ValueDictionary preferred, ValueDictionary other) {

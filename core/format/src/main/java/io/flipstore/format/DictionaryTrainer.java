@@ -42,6 +42,7 @@ final class DictionaryTrainer {
   private int[] contextsByToken = new int[0];
   private int[] totalsByContext = new int[0];
   private int pairCount;
+  private int previousToken;
 
   private DictionaryTrainer(List<byte[]> values, long rowsPerFile) {
     paddedValues =
@@ -78,13 +79,7 @@ final class DictionaryTrainer {
     ValueTokenizer tokenizer = new ValueTokenizer(tables);
     int[][] counts = new int[tables.size()][tokenizer.getEscapedCount()];
     for (byte[] value : paddedValues) {
-      int context = 0;
-      for (int offset = 0, end = value.length - Bytes.PADDING; offset < end; ) {
-        int token = tokenizer.findToken(context, value, offset, end);
-        counts[context][token]++;
-        offset += tokenizer.getLength(token);
-        context = tokenizer.getNextContext(context, token);
-      }
+      tokenizer.visitTokens(value, (context, token) -> counts[context][token]++);
     }
     List<Join> symbols = new ArrayList<>();
     for (int context = 0; context < counts.length; context++) {
@@ -105,27 +100,21 @@ final class DictionaryTrainer {
     totalsByContext = new int[tables.size()];
     pairCount = 0;
     for (byte[] value : paddedValues) {
-      countTokens(tokenizer, value);
+      previousToken = 0;
+      tokenizer.visitTokens(value, (context, token) -> countToken(tokenizer, context, token));
     }
     return tokenizer;
   }
 
-  private void countTokens(ValueTokenizer tokenizer, byte[] value) {
-    int context = 0;
-    int previous = 0;
-    for (int offset = 0, end = value.length - Bytes.PADDING; offset < end; ) {
-      int token = tokenizer.findToken(context, value, offset, end);
-      countsByToken[token]++;
-      contextsByToken[token] = context;
-      totalsByContext[context]++;
-      if (Math.min(previous, token) >= tokenizer.getEscapedCount()) {
-        pairs[pairCount++] = (previous << TOKEN_SHIFT) | token;
-      }
-      // A symbol has a prefix only at its end.
-      previous = tokenizer.getSymbol(token).nextContext() == 0 ? token : 0;
-      offset += tokenizer.getLength(token);
-      context = tokenizer.getNextContext(context, token);
+  private void countToken(ValueTokenizer tokenizer, int context, int token) {
+    countsByToken[token]++;
+    contextsByToken[token] = context;
+    totalsByContext[context]++;
+    if (Math.min(previousToken, token) >= tokenizer.getEscapedCount()) {
+      pairs[pairCount++] = (previousToken << TOKEN_SHIFT) | token;
     }
+    // A symbol has a prefix only at its end.
+    previousToken = tokenizer.getSymbol(token).nextContext() == 0 ? token : 0;
   }
 
   private List<Join> findJoins(ValueTokenizer tokenizer) {

@@ -132,7 +132,7 @@ public final class ValueDictionary implements Serializable {
     return result;
   }
 
-  private List<SymbolTable> parseTables() {
+  List<SymbolTable> parseTables() {
     ByteBuffer source = ByteBuffer.wrap(serialized).order(LITTLE_ENDIAN);
     int contextCount = checkRange("context count", source.getChar(), 1, MAX_CONTEXT_COUNT);
     List<SymbolTable> tables = new ArrayList<>();

@@ -10,6 +10,11 @@ import java.util.List;
  * Immutable.
  */
 final class ValueTokenizer {
+  @FunctionalInterface
+  interface TokenVisitor {
+    void visitToken(int context, int token);
+  }
+
   private final List<Symbol> symbols;
   private final int escapedCount;
   private final int[] lengths;
@@ -49,6 +54,17 @@ final class ValueTokenizer {
       }
     }
     return token;
+  }
+
+  /** Visits the tokens of a value that is followed by exactly {@link Bytes#PADDING}. */
+  void visitTokens(byte[] paddedValue, TokenVisitor visitor) {
+    int context = 0;
+    for (int offset = 0, end = paddedValue.length - Bytes.PADDING; offset < end; ) {
+      int token = findToken(context, paddedValue, offset, end);
+      visitor.visitToken(context, token);
+      offset += lengths[token];
+      context = getNextContext(context, token);
+    }
   }
 
   boolean startsPrefix(byte firstByte) {

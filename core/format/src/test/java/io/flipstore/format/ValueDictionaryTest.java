@@ -3,6 +3,7 @@ package io.flipstore.format;
 import static io.flipstore.format.InMemoryPartition.SPEC;
 import static io.flipstore.format.TestRecords.generateBytes;
 import static io.flipstore.format.TestRecords.generateRecords;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,13 +151,32 @@ class ValueDictionaryTest {
     changed.addAll(
         generateRecords(RECORD_COUNT / 25, TestRows::generateCookie, TestRows::generateProfile));
     assertThat(chooseDictionary(changed, ValueDictionary.NONE)).isNotEqualTo(inherited);
-    assertThat(chooseDictionary(changed, inherited)).isSameAs(inherited);
 
     PatchFixture fixture =
-        new PatchFixture(base, InMemoryPartition.of(NEXT_SPEC, changed, inherited));
+        new PatchFixture(
+            base, InMemoryPartition.of(NEXT_SPEC, changed, chooseDictionary(changed, inherited)));
 
     assertThat(fixture.getSizeRatio()).isLessThan(0.08);
     assertArrayEquals(fixture.target.bytes, fixture.applyPatch(fixture.patch, 1000));
+  }
+
+  @Test
+  void inheritedDictionaryKeepsNoTextOfDeletedRows() throws IOException {
+    List<HashedRecord> remaining = generateProfiles();
+    List<HashedRecord> records = new ArrayList<>(remaining);
+    byte[] deletedValue = "{\"jane.doe\":1,\"email\":\"jd@example.com\"}".getBytes(UTF_8);
+    records.addAll(generateRecords(400, TestRows::generateCookie, unused -> deletedValue));
+    InMemoryPartition base = writePartition(records);
+    ValueDictionary dictionary = chooseDictionary(remaining, base.loadIndex().getDictionary());
+
+    PatchFixture fixture =
+        new PatchFixture(base, InMemoryPartition.of(NEXT_SPEC, remaining, dictionary));
+
+    assertThat(new String(base.bytes, ISO_8859_1)).contains("jane.doe", "jd@ex");
+    assertThat(new String(fixture.target.bytes, ISO_8859_1)).doesNotContain("jane", "jd@", ".com");
+    assertThat(fixture.getSizeRatio()).isLessThan(0.05);
+    assertRoundTrip(fixture.target, remaining);
+    assertRoundTrip(InMemoryPartition.of(SPEC, records, dictionary), records);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.flipstore.client;
 
 import io.flipstore.client.internal.Keys;
+import io.flipstore.client.internal.Projections;
+import io.flipstore.protocol.fields.FieldSelection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +129,70 @@ public interface FlipstoreClient extends AutoCloseable {
   /** The asynchronous form of {@link #getAll(String, List, long, Duration)}. */
   CompletableFuture<List<LookupResult>> getAllAsync(
       String table, List<?> keys, long minVersion, Duration timeout);
+
+  /** As {@link #getAllFields(String, List, List, long)}, for one key. */
+  default LookupResult getFields(String table, byte[] key, List<String> fields) {
+    return getAllFields(table, List.of(key), fields).get(0);
+  }
+
+  default LookupResult getFields(String table, String key, List<String> fields) {
+    return getFields(table, Keys.encodeKey(key), fields);
+  }
+
+  default CompletableFuture<LookupResult> getFieldsAsync(
+      String table, byte[] key, List<String> fields) {
+    return getAllFieldsAsync(table, List.of(key), fields).thenApply(results -> results.get(0));
+  }
+
+  default CompletableFuture<LookupResult> getFieldsAsync(
+      String table, String key, List<String> fields) {
+    return getFieldsAsync(table, Keys.encodeKey(key), fields);
+  }
+
+  default List<LookupResult> getAllFields(String table, List<?> keys, List<String> fields) {
+    return getAllFields(table, keys, fields, ANY_VERSION);
+  }
+
+  /**
+   * As {@link #getAll(String, List, long)}, but each value is a JSON object of only those top-level
+   * members that {@code fields} names, in their stored order. Servers send only these. {@link
+   * LookupResult#getField} reads one.
+   *
+   * @throws ValueTypeException if a value is not a JSON object
+   */
+  default List<LookupResult> getAllFields(
+      String table, List<?> keys, List<String> fields, long minVersion) {
+    FieldSelection selection = Projections.selectFields(fields);
+    return Projections.projectResults(getAll(table, keys, minVersion), selection);
+  }
+
+  /** As {@link #getAllFields(String, List, List, long)}, with {@code timeout}. */
+  default List<LookupResult> getAllFields(
+      String table, List<?> keys, List<String> fields, long minVersion, Duration timeout) {
+    FieldSelection selection = Projections.selectFields(fields);
+    return Projections.projectResults(getAll(table, keys, minVersion, timeout), selection);
+  }
+
+  default CompletableFuture<List<LookupResult>> getAllFieldsAsync(
+      String table, List<?> keys, List<String> fields) {
+    return getAllFieldsAsync(table, keys, fields, ANY_VERSION);
+  }
+
+  /** The asynchronous form of {@link #getAllFields(String, List, List, long)}. */
+  default CompletableFuture<List<LookupResult>> getAllFieldsAsync(
+      String table, List<?> keys, List<String> fields, long minVersion) {
+    FieldSelection selection = Projections.selectFields(fields);
+    return getAllAsync(table, keys, minVersion)
+        .thenApply(results -> Projections.projectResults(results, selection));
+  }
+
+  /** The asynchronous form of {@link #getAllFields(String, List, List, long, Duration)}. */
+  default CompletableFuture<List<LookupResult>> getAllFieldsAsync(
+      String table, List<?> keys, List<String> fields, long minVersion, Duration timeout) {
+    FieldSelection selection = Projections.selectFields(fields);
+    return getAllAsync(table, keys, minVersion, timeout)
+        .thenApply(results -> Projections.projectResults(results, selection));
+  }
 
   /**
    * Runs {@code function} so that all of its lookups read one version of {@code dataset}, and

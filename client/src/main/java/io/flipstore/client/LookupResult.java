@@ -2,6 +2,7 @@ package io.flipstore.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.flipstore.client.internal.Projections;
 import java.util.Arrays;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,16 @@ public final class LookupResult {
   /** Returns {@link #value()} decoded as UTF-8. */
   public String valueAsString() {
     return new String(value(), UTF_8);
+  }
+
+  /**
+   * Returns a top-level member of the value: the text of a string, or any other type as JSON.
+   * Returns null if the member is null or missing, or the key is absent.
+   *
+   * @throws ValueTypeException if the value is not a JSON object
+   */
+  public @Nullable String getField(String name) {
+    return value == null ? null : Projections.extractField(value, name);
   }
 
   @Override

@@ -82,6 +82,26 @@ public final class Snapshot {
         .thenApply(results -> checkResults(table, results));
   }
 
+  /** As {@link FlipstoreClient#getFields(String, byte[], List)}. */
+  public LookupResult getFields(String table, byte[] key, List<String> fields) {
+    return getAllFields(table, List.of(key), fields).get(0);
+  }
+
+  public LookupResult getFields(String table, String key, List<String> fields) {
+    return getFields(table, Keys.encodeKey(key), fields);
+  }
+
+  public List<LookupResult> getAllFields(String table, List<?> keys, List<String> fields) {
+    return checkResults(table, client.getAllFields(table, keys, fields, getMinVersion(table)));
+  }
+
+  public CompletableFuture<List<LookupResult>> getAllFieldsAsync(
+      String table, List<?> keys, List<String> fields) {
+    return client
+        .getAllFieldsAsync(table, keys, fields, getMinVersion(table))
+        .thenApply(results -> checkResults(table, results));
+  }
+
   <T extends @Nullable Object> T runFunction(Function<Snapshot, T> function) {
     try {
       T result = function.apply(this);

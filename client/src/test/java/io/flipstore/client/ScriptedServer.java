@@ -66,8 +66,12 @@ final class ScriptedServer {
 
     /** Answers as a server of this release does. */
     void sendAnswerWithLease(Duration lease) {
+      sendValueWithLease(
+          key.startsWith("absent") ? new byte[0] : (key + "@" + version).getBytes(UTF_8), lease);
+    }
+
+    void sendValueWithLease(byte[] value, Duration lease) {
       boolean isAbsent = key.startsWith("absent");
-      byte[] value = isAbsent ? new byte[0] : (key + "@" + version).getBytes(UTF_8);
       peer.sendFrame(out -> {
         Frames.writeHeader(
             out,

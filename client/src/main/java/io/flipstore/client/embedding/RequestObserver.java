@@ -1,6 +1,8 @@
 package io.flipstore.client.embedding;
 
+import io.flipstore.protocol.fields.FieldSelection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one call, so that an embedding program can bound its memory. All methods run on the event
@@ -66,6 +68,11 @@ public interface RequestObserver {
 
   /** Explains the call before its future completes, if it {@link #needsTrace}. */
   default void recordTrace(CallTrace trace) {}
+
+  /** Returns the selection whose projections the call asks for, or null for whole values. */
+  default @Nullable FieldSelection getFields() {
+    return null;
+  }
 
   default ProxiedCaller getCaller() {
     return ProxiedCaller.NONE;

@@ -16,6 +16,7 @@ import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.WarmUp;
 import io.flipstore.client.internal.transport.SharedThreads;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.netty.channel.EventLoop;
@@ -179,6 +180,43 @@ public final class ClusterClient implements EmbeddedClient {
       long minVersion,
       Duration timeout,
       @Nullable RequestObserver observer) {
+    FieldSelection fields = observer == null ? null : observer.getFields();
+    return submitKeys(table, keys, fields, minVersion, timeout, observer);
+  }
+
+  @Override
+  public List<LookupResult> getAllFields(
+      String table, List<?> keys, List<String> fields, long minVersion) {
+    return getAllFields(table, keys, fields, minVersion, state.settings.timeout());
+  }
+
+  @Override
+  public List<LookupResult> getAllFields(
+      String table, List<?> keys, List<String> fields, long minVersion, Duration timeout) {
+    checkBlockingAllowed();
+    return awaitResult(getAllFieldsAsync(table, keys, fields, minVersion, timeout), timeout);
+  }
+
+  @Override
+  public CompletableFuture<List<LookupResult>> getAllFieldsAsync(
+      String table, List<?> keys, List<String> fields, long minVersion) {
+    return getAllFieldsAsync(table, keys, fields, minVersion, state.settings.timeout());
+  }
+
+  @Override
+  public CompletableFuture<List<LookupResult>> getAllFieldsAsync(
+      String table, List<?> keys, List<String> fields, long minVersion, Duration timeout) {
+    return submitKeys(table, keys, Projections.selectFields(fields), minVersion, timeout, null)
+        .thenApply(Projections::checkResults);
+  }
+
+  private CompletableFuture<List<LookupResult>> submitKeys(
+      String table,
+      List<?> keys,
+      @Nullable FieldSelection fields,
+      long minVersion,
+      Duration timeout,
+      @Nullable RequestObserver observer) {
     checkArguments(table, minVersion);
     if (keys.size() > MAX_BATCH_KEYS) {
       throw new IllegalArgumentException(
@@ -189,7 +227,7 @@ public final class ClusterClient implements EmbeddedClient {
     for (int index = 0; index < copies.length; index++) {
       copies[index] = Keys.copyKey(elements[index]);
     }
-    return submitRequest(table, copies, minVersion, timeout, RESULT_LIST, observer);
+    return submitRequest(table, copies, fields, minVersion, timeout, RESULT_LIST, observer);
   }
 
   @Override
@@ -267,12 +305,13 @@ public final class ClusterClient implements EmbeddedClient {
   private CompletableFuture<LookupResult> submitKey(
       String table, byte[] key, long minVersion, Duration timeout) {
     return submitRequest(
-        table, new byte[][] {Keys.copyKey(key)}, minVersion, timeout, SINGLE_RESULT, null);
+        table, new byte[][] {Keys.copyKey(key)}, null, minVersion, timeout, SINGLE_RESULT, null);
   }
 
   private <T> CompletableFuture<T> submitRequest(
       String table,
       byte[][] keys,
+      @Nullable FieldSelection fields,
       long minVersion,
       Duration timeout,
       Function<LookupResult[], T> resultMapper,
@@ -286,6 +325,7 @@ public final class ClusterClient implements EmbeddedClient {
     Request<T> request =
         new Request<>(table, keys, minVersion, System.nanoTime(), timeout.toNanos(), resultMapper);
     request.observer = observer;
+    request.fields = fields;
     if (keys.length == 0) {
       request.completeFuture();
     } else {

@@ -30,6 +30,7 @@ final class BatchDocument {
 
   final long version;
   private final String table;
+  private final String labelName;
   private final List<String> keys;
   private final List<LookupResult> results;
   private final BitSet base64Indexes = new BitSet();
@@ -38,6 +39,17 @@ final class BatchDocument {
 
   /** Measures the document of a non-empty batch, which takes time in proportion to its size. */
   BatchDocument(String table, List<String> keys, List<LookupResult> results, Encoding encoding) {
+    this(table, "key", keys, results, encoding);
+  }
+
+  /** Each result has its element of {@code keys} as the member {@code labelName}. */
+  BatchDocument(
+      String table,
+      String labelName,
+      List<String> keys,
+      List<LookupResult> results,
+      Encoding encoding) {
+    this.labelName = labelName;
     this.table = table;
     this.keys = keys;
     this.results = results;
@@ -101,7 +113,9 @@ final class BatchDocument {
       while (hasNext() && chunk.readableBytes() < CHUNK_BYTES) {
         byte[] value = results.get(index).valueOrNull();
         if (valueOffset < 0) {
-          writeAscii(chunk, "{\"key\":\"");
+          writeAscii(chunk, "{\"");
+          writeAscii(chunk, labelName);
+          writeAscii(chunk, "\":\"");
           writeEscaped(chunk, keys.get(index));
           writeAscii(chunk, value == null ? "\",\"value\":null" : "\",\"value\":\"");
           valueOffset = 0;

@@ -16,6 +16,11 @@ import java.util.concurrent.TimeoutException;
 final class GatewayErrors {
   private GatewayErrors() {}
 
+  static HttpException createValueTypeError() {
+    return new HttpException(
+        422, "wrong_type", "A value is not a JSON object, so it has no fields");
+  }
+
   static HttpException classifyFailure(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
       return classifyFailure(failure.getCause());

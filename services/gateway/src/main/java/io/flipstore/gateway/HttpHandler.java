@@ -1,5 +1,7 @@
 package io.flipstore.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -9,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
 import io.flipstore.gateway.ResultDocument.Encoding;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.http.HttpException;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one HTTP connection. */
@@ -40,7 +44,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
       JsonFactory.builder()
           .streamReadConstraints(
               StreamReadConstraints.builder()
-                  .maxTokenCount(FlipstoreClient.MAX_BATCH_KEYS + 16)
+                  .maxTokenCount(
+                      FlipstoreClient.MAX_BATCH_KEYS + FieldSelection.MAX_FIELD_COUNT + 16)
                   .build())
           .build();
 
@@ -51,7 +56,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
               DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  record BatchRequest(@Nullable List<String> keys, @Nullable Encoding encoding) {}
+  record BatchRequest(
+      @Nullable List<String> keys, @Nullable Encoding encoding, @Nullable List<String> fields) {}
 
   private final Backend backend;
   private final ReplyQueue queue;
@@ -128,20 +134,42 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
       if (path.startsWith(KEYS_SEGMENT, tableEnd)) {
         requireMethod(request, HttpMethod.GET);
         byte[] key = RequestTarget.decodeKey(path.substring(tableEnd + KEYS_SEGMENT.length()));
-        Supplier<LookupResult> result = reply.addKey(table, key, target.parseVersions(backend));
-        return () -> HttpResponses.createValueResponse(result.get());
+        return prepareLookup(table, key, target, reply);
       }
       if (path.substring(tableEnd).equals(BATCH_SEGMENT)) {
         requireMethod(request, HttpMethod.POST);
-        return prepareBatch(received.body(), table, target.parseVersions(backend), reply);
+        return prepareBatch(received.body(), table, target, reply);
       }
     }
     requireMethod(request, HttpMethod.GET);
     return monitoring.prepareResponse(path, session, reply);
   }
 
+  private Supplier<HttpResponse> prepareLookup(
+      String table, byte[] key, RequestTarget target, Reply reply) {
+    VersionRange versions = target.parseVersions(backend);
+    FieldSelection fields = selectFields(target.findFields());
+    List<String> chainedTables = target.findChainedTables();
+    if (chainedTables == null) {
+      Supplier<LookupResult> result = reply.addKey(table, key, versions, fields);
+      return requireObjects(
+          fields,
+          Stream.of(result),
+          () -> HttpResponses.createValueResponse(result.get(), /* isJson= */ fields != null));
+    }
+    chainedTables.forEach(session::requireReadRight);
+    List<String> tables = Stream.concat(Stream.of(table), chainedTables.stream()).toList();
+    Supplier<List<LookupResult>> results = reply.addChain(tables, key, versions, fields);
+    return requireObjects(
+        fields,
+        Stream.of(() -> results.get().getLast()),
+        prepareDocument(
+            reply, () -> new BatchDocument(table, "table", tables, results.get(), Encoding.UTF8)));
+  }
+
   private Supplier<HttpResponse> prepareBatch(
-      ByteBuf body, String table, VersionRange versions, Reply reply) {
+      ByteBuf body, String table, RequestTarget target, Reply reply) {
+    VersionRange versions = target.parseVersions(backend);
     BatchRequest batch;
     try (JsonParser parser = BATCH_PARSERS.createParser(ByteBufUtil.getBytes(body))) {
       batch = BATCH_READER.readValue(parser);
@@ -155,18 +183,60 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
     List<String> keys = batch == null ? null : batch.keys();
     if (batch == null || keys == null || keys.isEmpty() || keys.contains(null)) {
       throw HttpException.createBadRequest(
-          "Expected a JSON object with 'keys', a non-empty array of strings, and optionally 'encoding', utf8 or base64");
+          "Expected a JSON object with 'keys', a non-empty array of strings, and optionally 'fields', another, and 'encoding', utf8 or base64");
     }
+    List<String> queryFields = target.findFields();
+    if (target.findChainedTables() != null || (queryFields != null && batch.fields() != null)) {
+      throw HttpException.createBadRequest(
+          "A batch may have no chain, and its fields may be in the query or the body, not both");
+    }
+    FieldSelection fields = selectFields(queryFields != null ? queryFields : batch.fields());
     if (!queue.partialRequest.tryReserveBytes(
         (long) PartialRequest.ITEM_OVERHEAD_BYTES * keys.size())) {
       throw MemoryAccount.createOverloadError();
     }
     Encoding encoding = Objects.requireNonNullElse(batch.encoding(), Encoding.UTF8);
     List<Supplier<LookupResult>> results =
-        keys.stream().map(key -> reply.addKey(table, encoding.decodeKey(key), versions)).toList();
-    Supplier<BatchDocument> measured =
-        reply.setEncoder(() ->
-            new BatchDocument(table, keys, results.stream().map(Supplier::get).toList(), encoding));
+        keys.stream()
+            .map(key -> reply.addKey(table, encoding.decodeKey(key), versions, fields))
+            .toList();
+    return requireObjects(
+        fields,
+        results.stream(),
+        prepareDocument(
+            reply,
+            () ->
+                new BatchDocument(
+                    table, keys, results.stream().map(Supplier::get).toList(), encoding)));
+  }
+
+  private static @Nullable FieldSelection selectFields(@Nullable List<String> names) {
+    if (names != null && names.stream().anyMatch(Objects::isNull)) {
+      throw HttpException.createBadRequest("fields must be strings");
+    }
+    return names == null
+        ? null
+        : FieldSelection.of(names.stream().map(name -> name.getBytes(UTF_8)).toList());
+  }
+
+  /** Replaces {@code response} with an error if one of the {@code projections} is of no object. */
+  private static Supplier<HttpResponse> requireObjects(
+      @Nullable FieldSelection fields,
+      Stream<Supplier<LookupResult>> projections,
+      Supplier<HttpResponse> response) {
+    if (fields == null) {
+      return response;
+    }
+    return () ->
+        projections
+                .map(Supplier::get)
+                .anyMatch(result -> result.isPresent() && result.value().length == 0)
+            ? HttpResponses.createErrorResponse(GatewayErrors.createValueTypeError())
+            : response.get();
+  }
+
+  private Supplier<HttpResponse> prepareDocument(Reply reply, Supplier<BatchDocument> source) {
+    Supplier<BatchDocument> measured = reply.setEncoder(source);
     return () -> {
       BatchDocument document = measured.get();
       if (document.findOnlyChunk() == null) {

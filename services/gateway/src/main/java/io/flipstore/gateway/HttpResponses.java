@@ -66,11 +66,13 @@ final class HttpResponses {
     return createResponse(status, HttpHeaderValues.APPLICATION_JSON, Json.toBytes(body));
   }
 
-  static FullHttpResponse createValueResponse(LookupResult result) {
+  static FullHttpResponse createValueResponse(LookupResult result, boolean isJson) {
     FullHttpResponse response =
         createResponse(
             result.isPresent() ? 200 : 404,
-            HttpHeaderValues.APPLICATION_OCTET_STREAM,
+            isJson && result.isPresent()
+                ? HttpHeaderValues.APPLICATION_JSON
+                : HttpHeaderValues.APPLICATION_OCTET_STREAM,
             result.isPresent() ? result.value() : EMPTY_BODY);
     response.headers().add(VERSION, Long.toString(result.version()));
     return response;

@@ -2,7 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.CallTrace;
-import io.flipstore.client.embedding.RequestObserver;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
 import java.util.LinkedList;
@@ -176,7 +176,10 @@ final class ReadRunner {
     Call call = new Call(reply, read);
     CompletableFuture<List<LookupResult>> future;
     try {
-      future = backend.client().getAllAsync(read.table, read.keys, read.minVersion, timeout, call);
+      future =
+          !read.chainedTables.isEmpty()
+              ? ChainLookup.startChain(backend.client(), read, timeout, call)
+              : backend.client().getAllAsync(read.table, read.keys, read.minVersion, timeout, call);
     } catch (IllegalArgumentException e) {
       reply.setFailure(e);
       queue.scheduleWrite();
@@ -210,7 +213,8 @@ final class ReadRunner {
   }
 
   private static long countLookupBytes(TableRead read) {
-    return read.keyBytes + (read.keys.size() + 1L) * LOOKUP_OVERHEAD_BYTES;
+    return read.keyBytes
+        + (read.keys.size() + read.chainedTables.size() + 1L) * LOOKUP_OVERHEAD_BYTES;
   }
 
   private static HttpException createTurnError() {
@@ -219,9 +223,10 @@ final class ReadRunner {
   }
 
   /** One read while it is in the client. */
-  private final class Call implements RequestObserver {
+  private final class Call implements ChainLookup.Observer {
     private final Reply reply;
     private final TableRead read;
+    private @Nullable FieldSelection fields;
     private int throttledKeyCount;
     private int answerCount;
     private boolean isRefused;
@@ -230,7 +235,18 @@ final class ReadRunner {
     Call(Reply reply, TableRead read) {
       this.reply = reply;
       this.read = read;
+      fields = read.fields;
       throttledKeyCount = read.keys.size();
+    }
+
+    @Override
+    public @Nullable FieldSelection getFields() {
+      return fields;
+    }
+
+    @Override
+    public void setFields(@Nullable FieldSelection fields) {
+      this.fields = fields;
     }
 
     @Override
@@ -263,7 +279,9 @@ final class ReadRunner {
     public void recordDroppedValue(int valueBytes) {
       isRefused = true;
       read.expectedValueBytes =
-          (read.valueBytes + valueBytes) * read.keys.size() / (answerCount + 1);
+          (read.valueBytes + valueBytes)
+              * (read.keys.size() + read.chainedTables.size())
+              / (answerCount + 1);
       recordRefusal(reply);
     }
 

@@ -3,6 +3,8 @@ package io.flipstore.gateway;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.CallTrace;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The reply to one request: the reads that it waits for and the code that then writes it. */
 final class Reply {
   private static final int MAX_TABLE_COUNT = 256;
+  private static final int MAX_CHAIN_TABLE_COUNT = 16;
   private static final Duration MAX_TIMEOUT = Duration.ofHours(24);
 
   /** The size of a request and its values up to which the event loop encodes the reply itself. */
@@ -85,17 +88,42 @@ final class Reply {
 
   /** Adds a key. The returned supplier may be called only by the result writer. */
   Supplier<LookupResult> addKey(String table, byte[] key, VersionRange versions) {
+    return addKey(table, key, versions, null);
+  }
+
+  /** Adds a key whose value is reduced to its projection, unless {@code fields} is null. */
+  Supplier<LookupResult> addKey(
+      String table, byte[] key, VersionRange versions, @Nullable FieldSelection fields) {
+    TableRead read = findOrAddRead(table, fields);
+    int index = addKeyTo(read, key, versions);
+    return () -> read.results.get(index);
+  }
+
+  /** Adds a {@link ChainLookup} that starts with {@code key} in the first of {@code tables}. */
+  Supplier<List<LookupResult>> addChain(
+      List<String> tables, byte[] key, VersionRange versions, @Nullable FieldSelection fields) {
+    if (tables.size() > MAX_CHAIN_TABLE_COUNT) {
+      throw HttpException.createBadRequest(
+          "A chain may have at most " + MAX_CHAIN_TABLE_COUNT + " tables");
+    }
+    tables.forEach(Limits::checkTableName);
+    TableRead read =
+        addRead(new TableRead(tables.getFirst(), fields, tables.subList(1, tables.size())));
+    addKeyTo(read, key, versions);
+    return () -> read.results;
+  }
+
+  private int addKeyTo(TableRead read, byte[] key, VersionRange versions) {
     if (keyCount == FlipstoreClient.MAX_BATCH_KEYS) {
       throw createKeyLimitError();
     }
-    TableRead read = findOrAddRead(table);
     read.minVersion = Math.max(read.minVersion, versions.minVersion());
     read.maxVersion = Math.min(read.maxVersion, versions.maxVersion());
     int index = read.keys.size();
     read.keys.add(key);
     read.keyBytes += key.length;
     keyCount++;
-    return () -> read.results.get(index);
+    return index;
   }
 
   static HttpException createKeyLimitError() {
@@ -194,17 +222,25 @@ final class Reply {
     }
   }
 
-  private TableRead findOrAddRead(String table) {
+  private TableRead findOrAddRead(String table, @Nullable FieldSelection fields) {
     for (TableRead read : reads) {
-      if (read.table.equals(table)) {
+      if (read.table.equals(table)
+          && Objects.equals(read.fields, fields)
+          && read.chainedTables.isEmpty()) {
         return read;
       }
     }
+    return addRead(new TableRead(table, fields, List.of()));
+  }
+
+  private TableRead addRead(TableRead read) {
     if (reads.size() == MAX_TABLE_COUNT) {
       throw HttpException.createBadRequest(
-          "A request may read at most " + MAX_TABLE_COUNT + " tables");
+          "A request may read at most "
+              + MAX_TABLE_COUNT
+              + " tables, where each chain and each list of fields counts as one");
     }
-    reads.add(new TableRead(table));
-    return reads.getLast();
+    reads.add(read);
+    return read;
   }
 }

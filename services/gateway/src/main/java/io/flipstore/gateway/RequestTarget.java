@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The undecoded path and query of an HTTP request. The path is never normalized. */
@@ -15,6 +14,10 @@ record RequestTarget(String path, String query) {
   private static final String MIN_VERSION = "min_version";
   private static final String VERSION = "version";
   private static final String TIMEOUT = "timeout";
+  private static final String FIELDS = "fields";
+  private static final String CHAIN = "chain";
+  private static final List<String> PARAMETERS =
+      List.of(MIN_VERSION, VERSION, TIMEOUT, FIELDS, CHAIN);
 
   static RequestTarget parse(String uri) {
     int queryIndex = uri.indexOf('?');
@@ -40,6 +43,25 @@ record RequestTarget(String path, String query) {
     return text == null ? null : Durations.parse(text);
   }
 
+  @Nullable List<String> findFields() {
+    return findList(FIELDS);
+  }
+
+  /** Returns the tables that follow the one in the path. */
+  @Nullable List<String> findChainedTables() {
+    return findList(CHAIN);
+  }
+
+  /** Splits after decoding, because most HTTP clients encode the commas. */
+  private @Nullable List<String> findList(String name) {
+    String text = findParameter(name);
+    List<String> items = text == null ? null : List.of(text.split(",", -1));
+    if (items != null && items.contains("")) {
+      throw new IllegalArgumentException(name + " must be a list of names, separated by commas");
+    }
+    return items;
+  }
+
   /**
    * An unknown parameter is an error, since it is either a misspelled token or the rest of a key
    * with an unencoded question mark.
@@ -49,16 +71,10 @@ record RequestTarget(String path, String query) {
       return null;
     }
     Map<String, List<String>> parameters = new QueryStringDecoder(query, false).parameters();
-    if (!Set.of(MIN_VERSION, VERSION, TIMEOUT).containsAll(parameters.keySet())
+    if (!PARAMETERS.containsAll(parameters.keySet())
         || parameters.values().stream().anyMatch(values -> values.size() > 1)) {
       throw new IllegalArgumentException(
-          "The query may contain only "
-              + MIN_VERSION
-              + ", "
-              + VERSION
-              + " and "
-              + TIMEOUT
-              + ", once each");
+          "The query may contain only " + String.join(", ", PARAMETERS) + ", once each");
     }
     List<String> values = parameters.get(name);
     return values == null ? null : values.getFirst();

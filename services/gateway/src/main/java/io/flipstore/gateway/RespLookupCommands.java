@@ -4,6 +4,7 @@ import static io.flipstore.client.FlipstoreClient.MAX_BATCH_KEYS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.protocol.fields.FieldSelection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,8 +67,46 @@ record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
             addKeys(reply, command, 2, backend.parseMinVersion(command.getText(1)));
         yield () -> writeVersionedValues(results);
       }
+      case "HGET", "HMGET" -> {
+        boolean isArray = name.equals("HMGET");
+        command.requireArguments(2, isArray ? Integer.MAX_VALUE : 2);
+        FieldSelection fields =
+            FieldSelection.of(command.words().subList(2, command.words().size()));
+        Supplier<LookupResult> result =
+            addKey(reply, command.words().get(1), backend.parseMinVersion(null), fields);
+        yield () -> new RespHashWriter(writer).writeFields(result.get(), fields, isArray);
+      }
+      case "HGETALL" -> {
+        command.requireArguments(1, 1);
+        Supplier<LookupResult> result =
+            addKey(reply, command.words().get(1), backend.parseMinVersion(null));
+        yield () -> new RespHashWriter(writer).writeAllFields(result.get());
+      }
+      case "CHAIN" -> {
+        command.requireArguments(2, Integer.MAX_VALUE);
+        yield prepareChain(reply, command, 1, backend.parseMinVersion(null));
+      }
+      case "VCHAIN" -> {
+        command.requireArguments(3, Integer.MAX_VALUE);
+        yield prepareChain(reply, command, 2, backend.parseMinVersion(command.getText(1)));
+      }
       default -> null;
     };
+  }
+
+  private Runnable prepareChain(
+      Reply reply, RespCommand command, int keyIndex, VersionRange versions) {
+    byte[] word = command.words().get(keyIndex);
+    List<String> tables = new ArrayList<>(List.of(parseTable(word)));
+    for (int index = keyIndex + 1; index < command.words().size(); index++) {
+      tables.add(command.getText(index));
+    }
+    tables.forEach(session::requireReadRight);
+    Supplier<List<LookupResult>> results =
+        reply.addChain(tables, parseKey(word, tables.getFirst()), versions, null);
+    return () ->
+        writeVersionedValues(
+            results.get().stream().<Supplier<LookupResult>>map(result -> () -> result).toList());
   }
 
   private List<Supplier<LookupResult>> addKeys(
@@ -82,9 +121,18 @@ record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
   }
 
   private Supplier<LookupResult> addKey(Reply reply, byte[] word, VersionRange versions) {
+    return addKey(reply, word, versions, null);
+  }
+
+  private Supplier<LookupResult> addKey(
+      Reply reply, byte[] word, VersionRange versions, @Nullable FieldSelection fields) {
     String table = parseTable(word);
     session.requireReadRight(table);
-    return reply.addKey(table, Arrays.copyOfRange(word, table.length() + 1, word.length), versions);
+    return reply.addKey(table, parseKey(word, table), versions, fields);
+  }
+
+  private static byte[] parseKey(byte[] word, String table) {
+    return Arrays.copyOfRange(word, table.length() + 1, word.length);
   }
 
   private static String parseTable(byte[] word) {

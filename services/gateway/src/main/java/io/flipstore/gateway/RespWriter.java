@@ -62,6 +62,7 @@ final class RespWriter {
         switch (error.getCode()) {
           case "bad_request" -> "ERR";
           case "unauthenticated" -> "NOAUTH";
+          case "wrong_type" -> "WRONGTYPE";
           case "forbidden" -> "NOPERM";
           default -> error.getCode().toUpperCase(Locale.ROOT);
         };

@@ -1,12 +1,21 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.protocol.fields.FieldSelection;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that one request reads from one table, all from one version. */
 final class TableRead {
   final String table;
+
+  /** Null for whole values. In a chain it applies to the last table. */
+  final @Nullable FieldSelection fields;
+
+  /** The later tables of a {@link ChainLookup}, which has one key and one result per table. */
+  final List<String> chainedTables;
+
   final List<byte[]> keys = new ArrayList<>(1);
   long minVersion;
 
@@ -31,8 +40,10 @@ final class TableRead {
   /** Empty until the lookup completes, and again once its results are discarded. */
   List<LookupResult> results = List.of();
 
-  TableRead(String table) {
+  TableRead(String table, @Nullable FieldSelection fields, List<String> chainedTables) {
     this.table = table;
+    this.fields = fields;
+    this.chainedTables = chainedTables;
   }
 
   long getVersion() {

@@ -28,6 +28,14 @@ paths:
         - $ref: "#/components/parameters/minVersion"
         - $ref: "#/components/parameters/exactVersion"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fields"
+        - name: chain
+          in: query
+          description: >-
+            Up to 15 further tables of the dataset, separated by commas. Each value is the key in
+            the next table, and all come from one version.
+          schema:
+            type: string
       responses:
         "200":
           description: The value, which may be empty.
@@ -39,6 +47,12 @@ paths:
               schema:
                 type: string
                 format: binary
+            application/json:
+              schema:
+                description: The selected fields, or with chain one result per table.
+                anyOf:
+                  - $ref: "#/components/schemas/BatchResponse"
+                  - type: object
         "404":
           description: The key is absent from the version.
           headers:
@@ -55,6 +69,7 @@ paths:
         - $ref: "#/components/parameters/minVersion"
         - $ref: "#/components/parameters/exactVersion"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fields"
       requestBody:
         required: true
         description: At most 4 MiB.
@@ -125,6 +140,14 @@ components:
       description: The time limit of this lookup, such as 10ms, in place of client.timeout.
       schema:
         type: string
+    fields:
+      name: fields
+      in: query
+      description: >-
+        Names of top-level members, separated by commas. Each value is reduced to a JSON object of
+        those members. A value that is no object gives status 422 and the code wrong_type.
+      schema:
+        type: string
     exactVersion:
       name: version
       in: query
@@ -171,6 +194,13 @@ components:
           maxItems: 10000
           items:
             type: string
+        fields:
+          type: array
+          description: In place of the query parameter.
+          minItems: 1
+          maxItems: 4096
+          items:
+            type: string
         encoding:
           type: string
           description: The encoding of the keys and of the returned values.
@@ -189,10 +219,14 @@ components:
           type: array
           items:
             type: object
-            required: [key, value]
+            required: [value]
             properties:
               key:
                 type: string
+                description: Present in a batch.
+              table:
+                type: string
+                description: Present in a chain.
               value:
                 type: string
                 nullable: true

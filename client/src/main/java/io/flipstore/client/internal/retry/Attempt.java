@@ -5,6 +5,7 @@ import io.flipstore.client.internal.routing.WarmUp;
 import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.protocol.wire.AnswerDetails;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
@@ -153,6 +154,10 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
     long callerId = request.getCaller().id();
     int cachedCount = previous == null ? request.cachedCount : 0;
     if (endpoint.acceptsLookupFlags()) {
+      FieldSelection fields = request.findSentFields(lookup.keyIndex);
+      if (fields != null) {
+        Frames.addLookupFields(out, frameIndex, fields);
+      }
       if (callerId != 0 || cachedCount > 0) {
         Frames.addLookupOrigin(out, frameIndex, callerId, cachedCount);
       }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class CacheStage {
   private static final long MAX_JOIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Each entry retains its scope, which includes the names of the selected fields. */
+  private static final int MAX_SCOPE_LENGTH = 4096;
+
   private final @Nullable AnswerCache<KeyLookup> cache;
   private final Dispatcher dispatcher;
   private final LookupSender sender;
@@ -47,9 +50,11 @@ final class CacheStage {
     KeyLookup[] lookups = request.lookups;
     long version = lookups[0].version;
     ProxiedCaller caller = request.getCaller();
+    String scope = request.getCacheScope();
     // A lookup below the call's version token is sent for its error; see TableView.selectVersion.
     // Servers must see every lookup of a caller whose limits they apply.
     if (cache == null
+        || scope.length() > MAX_SCOPE_LENGTH
         || version < request.minVersion
         || version == WarmUp.VERSION
         || caller.hasLimits()) {
@@ -60,7 +65,7 @@ final class CacheStage {
     for (KeyLookup lookup : lookups) {
       byte[] key = request.keys[lookup.keyIndex];
       lookup.cacheEntry =
-          cache.recordLookup(caller.id(), request.table, version, key, lookup.keyHash, nowNanos);
+          cache.recordLookup(caller.id(), scope, version, key, lookup.keyHash, nowNanos);
       if (!tryAnswerLookup(lookup, nowNanos)) {
         lookup.lookupIndex = missCount;
         lookups[missCount++] = lookup;

@@ -14,6 +14,7 @@ import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
@@ -125,6 +126,10 @@ public final class Dispatcher implements Router {
         counters.crossZoneAnswerCount.increment();
       }
       attempt.lookup.request.lastAnswer = attempt;
+      FieldSelection fields = attempt.lookup.request.fields;
+      if (fields != null && value != null) {
+        value = fields.projectValue(value); // The server may have sent the whole value.
+      }
       cache.storeAnswer(attempt, value);
       completeLookup(attempt.lookup, value, nowNanos);
       cache.resumeJoinedLookups(attempt.lookup, nowNanos);

@@ -5,8 +5,10 @@ import io.flipstore.client.internal.cache.CacheEntry;
 import io.flipstore.client.internal.datagram.DatagramTransport;
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +67,9 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
     this.partition = partition;
     lookupIndex = keyIndex;
     lane = request.getLane();
-    needsConnection = request.keys[keyIndex].length > DatagramTransport.MAX_KEY_BYTES;
+    FieldSelection fields = request.findSentFields(keyIndex);
+    int fieldsBytes = fields == null ? 0 : Frames.countFieldsBytes(fields);
+    needsConnection = request.keys[keyIndex].length + fieldsBytes > DatagramTransport.MAX_KEY_BYTES;
   }
 
   void markDone() {

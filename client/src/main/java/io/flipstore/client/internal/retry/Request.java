@@ -6,6 +6,9 @@ import io.flipstore.client.embedding.ProxiedCaller;
 import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.client.internal.support.TimerQueue;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.fields.FieldSelection;
+import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +32,9 @@ public final class Request<T> extends TimerQueue.Entry {
   private final Function<LookupResult[], T> resultMapper;
 
   public @Nullable RequestObserver observer;
+
+  /** Null for whole values. Otherwise each result is a projection. */
+  public @Nullable FieldSelection fields;
 
   /** The calls for its single key that the client has answered since it last sent that key. */
   int cachedCount;
@@ -84,6 +90,21 @@ public final class Request<T> extends TimerQueue.Entry {
 
   ProxiedCaller getCaller() {
     return observer == null ? ProxiedCaller.NONE : observer.getCaller();
+  }
+
+  /** Returns what the answers of two calls must share, besides the key, to be interchangeable. */
+  String getCacheScope() {
+    return fields == null ? table : table + '/' + fields.toKey();
+  }
+
+  /**
+   * Returns the selection for the frame of one key, or null if there is none or it does not fit.
+   */
+  @Nullable FieldSelection findSentFields(int keyIndex) {
+    return fields != null
+            && keys[keyIndex].length + Frames.countFieldsBytes(fields) <= Limits.MAX_KEY_BYTES
+        ? fields
+        : null;
   }
 
   /** Servers delay a batch caller, whose lookups must not fill the window of the other callers. */

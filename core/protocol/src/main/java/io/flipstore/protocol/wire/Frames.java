@@ -1,6 +1,7 @@
 package io.flipstore.protocol.wire;
 
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -21,7 +22,8 @@ import io.netty.buffer.ByteBuf;
  * </pre>
  *
  * <p>The high four bits of the lane byte are flags, which release 0.4.0 rejects. With {@link
- * #ORIGIN_FLAG}, a caller id (64 bits) and a count of cached answers (32 bits) follow the key.
+ * #ORIGIN_FLAG}, a caller id (64 bits) and a count of cached answers (32 bits) follow the key. With
+ * {@link #FIELDS_FLAG}, a {@link FieldSelection} and its length (16 bits) precede those.
  *
  * <p>The frame size includes the header. The build id is the result of {@link
  * io.flipstore.protocol.BuildId#getQualifiedId}, so it names the table too. The {@code get} methods
@@ -56,6 +58,7 @@ public final class Frames {
 
   private static final int LANE_MASK = 0x0F;
   private static final int ORIGIN_FLAG = 0x80;
+  private static final int FIELDS_FLAG = 0x20;
   private static final int DETAILS_FLAG = 0x40;
 
   /** The bytes of a {@link FrameType#DETAILED_VALUE} frame before its value. */
@@ -172,6 +175,36 @@ public final class Frames {
     return (in.getByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET) & DETAILS_FLAG) != 0;
   }
 
+  /** Returns the bytes that {@code fields} add to a frame. They count toward the key's limit. */
+  public static int countFieldsBytes(FieldSelection fields) {
+    return fields.getEncodedBytes() + Short.BYTES;
+  }
+
+  /**
+   * Makes the TIMED_LOOKUP frame at {@code frameIndex}, which is the last in {@code out} and has no
+   * origin yet, ask for the projection of its value.
+   */
+  public static void addLookupFields(ByteBuf out, int frameIndex, FieldSelection fields) {
+    int endIndex = out.writerIndex();
+    long timeLimits = out.getLong(endIndex + TIMEOUT_OFFSET);
+    int laneByte = out.getByte(endIndex + LANE_OFFSET);
+    fields.writeTo(out.writerIndex(endIndex - TRAILER_BYTES));
+    out.writeShort(fields.getEncodedBytes())
+        .writeLong(timeLimits)
+        .writeByte(laneByte | FIELDS_FLAG);
+    out.setInt(frameIndex, out.writerIndex() - frameIndex);
+  }
+
+  public static boolean hasLookupFields(ByteBuf in, int frameIndex) {
+    return (in.getByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET) & FIELDS_FLAG) != 0;
+  }
+
+  /** Returns the length of the selection, which follows the key. The frame must have one. */
+  public static int getLookupFieldsLength(ByteBuf in, int frameIndex) {
+    int suffixBytes = TRAILER_BYTES + (hasLookupOrigin(in, frameIndex) ? ORIGIN_BYTES : 0);
+    return in.getUnsignedShort(frameIndex + in.getInt(frameIndex) - suffixBytes - Short.BYTES);
+  }
+
   public static boolean hasLookupOrigin(ByteBuf in, int frameIndex) {
     return (in.getByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET) & ORIGIN_FLAG) != 0;
   }
@@ -196,7 +229,14 @@ public final class Frames {
           "TIMED_LOOKUP frame has %d bytes, expected %d to %d"
               .formatted(frameSize, fixedBytes, fixedBytes + Limits.MAX_KEY_BYTES));
     }
-    return frameSize - fixedBytes;
+    if (!hasLookupFields(in, frameIndex)) {
+      return frameSize - fixedBytes;
+    }
+    int keyLength = frameSize - fixedBytes - Short.BYTES - getLookupFieldsLength(in, frameIndex);
+    if (keyLength < 0) {
+      throw new ProtocolException("The fields of a TIMED_LOOKUP frame exceed its size");
+    }
+    return keyLength;
   }
 
   public static long getLookupTimeoutNanos(ByteBuf in, int frameIndex) {

@@ -16,6 +16,7 @@ import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.admin.SuppressionRequest;
 import io.flipstore.adminapi.admin.UnstageRequest;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
@@ -26,6 +27,7 @@ import io.flipstore.adminapi.status.DatasetStatus;
 import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.SuppressionStatus;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.TopDimension;
@@ -289,6 +291,24 @@ public final class CoordinatorClient {
   /** Returns how far the table's last drop has reached the servers. */
   public DropResult getDropResult(String table) {
     return callLeader(getTablePath(table) + "/drop", null, DropResult.class);
+  }
+
+  /**
+   * Suppresses keys or, with {@code isRemoval}, unsuppresses them. Poll {@link
+   * #getSuppressionStatus} while there is a wait reason.
+   */
+  public SuppressionStatus changeSuppressionList(
+      String table, SuppressionRequest request, boolean isRemoval) {
+    return callWithChange(
+        getTablePath(table) + (isRemoval ? "/unsuppress" : "/suppress"),
+        request,
+        SuppressionStatus.class);
+  }
+
+  /** Returns how far the list with {@code sequence} has come. 0 only asks for the newest list. */
+  public SuppressionStatus getSuppressionStatus(String table, long sequence) {
+    return callLeader(
+        getTablePath(table) + "/suppression/" + sequence, null, SuppressionStatus.class);
   }
 
   /** Bars rollback to the builds that are not served, and starts deleting them everywhere. */

@@ -12,7 +12,10 @@ public enum Feature {
   CHANGE_LIMITS(1, "A limit on removed or changed keys"),
 
   /** An older leader would keep the zone and grant it leases. */
-  ZONE_REMOVAL(1, "Removing a zone");
+  ZONE_REMOVAL(1, "Removing a zone"),
+
+  /** An older leader would forget the list, and an older server would answer with its keys. */
+  SUPPRESSION(1, "Suppressing keys");
 
   private final int level;
   private final String description;

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -43,13 +44,11 @@ public final class SuppressionStore {
 
   private final BlobStore store;
   private final RecordStore records;
-  private final String table;
   private final String commitsPrefix;
   private final String filesPrefix;
 
   public SuppressionStore(BlobStore store, String table) {
     this.store = store;
-    this.table = table;
     records = new RecordStore(store, MAPPER);
     commitsPrefix = BucketLayout.getSuppressionPrefix(table) + "commits/";
     filesPrefix = BucketLayout.getSuppressionPrefix(table) + "files/";
@@ -60,25 +59,15 @@ public final class SuppressionStore {
    * reads a build's rows for a user must leave its keys out. It fails if the list is unreadable.
    */
   public SuppressionList readCurrentList() throws IOException {
-    SuppressionListId id = readCurrentId();
-    while (true) {
-      try {
-        return readList(id);
-      } catch (BlobNotFoundException e) {
-        SuppressionListId newest = readCurrentId(); // The cleanup deletes replaced files.
-        if (newest.equals(id)) {
-          throw e;
-        }
-        id = newest;
-      }
-    }
+    return readList(readCurrentId().digest());
   }
 
-  public SuppressionList readList(SuppressionListId id) throws IOException {
-    if (id.isNone()) {
+  /** Verifies and returns the list with the {@link SuppressionListId#digest()}. */
+  public SuppressionList readList(String digest) throws IOException {
+    if (digest.isEmpty()) {
       return SuppressionList.EMPTY;
     }
-    SuppressionManifest manifest = readManifest(id.digest());
+    SuppressionManifest manifest = readManifest(digest);
     List<SuppressionSegment> segments = new ArrayList<>();
     for (SegmentInfo info : manifest.segments()) {
       segments.add(readSegment(info));
@@ -88,10 +77,12 @@ public final class SuppressionStore {
 
   public SuppressionListId readCurrentId() throws IOException {
     List<BlobInfo> commits = listCommits();
-    if (commits.isEmpty()) {
-      return SuppressionListId.NONE;
-    }
-    String key = commits.get(commits.size() - 1).key();
+    return commits.isEmpty()
+        ? SuppressionListId.NONE
+        : readCommitRecord(commits.get(commits.size() - 1).key());
+  }
+
+  private SuppressionListId readCommitRecord(String key) throws IOException {
     CommitRecord commit =
         records
             .readRecord(key, CommitRecord.class)
@@ -150,39 +141,39 @@ public final class SuppressionStore {
     return digest;
   }
 
-  /** Lists the files and the replaced commit records that were written before {@code cutoff}. */
-  public List<String> listOldObjects(Instant cutoff) throws IOException {
-    List<BlobInfo> objects = new ArrayList<>(listCommits());
-    if (!objects.isEmpty()) {
-      objects.remove(objects.size() - 1);
-    }
-    objects.addAll(store.list(filesPrefix));
-    return objects.stream()
-        .filter(object -> object.lastModified().isBefore(cutoff))
-        .map(BlobInfo::key)
-        .toList();
-  }
-
   /**
-   * Deletes those of {@code keys} that neither the current list nor one of {@code keptLists} has.
+   * Deletes what was written before {@code cutoff}, unless a list has it that was current at or
+   * after that time, since builders may still be reading those.
+   *
+   * @param usedLists further lists to keep; called after the listing
    */
-  public void deleteUnusedObjects(List<String> keys, Collection<SuppressionListId> keptLists)
+  public void deleteUnusedObjects(Instant cutoff, Supplier<Collection<SuppressionListId>> usedLists)
       throws IOException {
-    Set<SuppressionListId> lists = new HashSet<>(keptLists);
-    lists.add(readCurrentId());
-    lists.remove(SuppressionListId.NONE);
-    Set<String> unusedKeys = new HashSet<>(keys);
-    for (SuppressionListId id : lists) {
+    Set<String> unusedKeys =
+        store.list(filesPrefix).stream()
+            .filter(file -> file.lastModified().isBefore(cutoff))
+            .map(BlobInfo::key)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (unusedKeys.isEmpty()) {
+      return;
+    }
+    Set<SuppressionListId> keptLists = new HashSet<>(usedLists.get());
+    List<BlobInfo> commits = listCommits();
+    for (int index = 0; index < commits.size(); index++) {
+      if (index + 1 < commits.size() && commits.get(index + 1).lastModified().isBefore(cutoff)) {
+        unusedKeys.add(commits.get(index).key());
+      } else {
+        keptLists.add(readCommitRecord(commits.get(index).key()));
+      }
+    }
+    keptLists.remove(SuppressionListId.NONE);
+    for (SuppressionListId id : keptLists) {
       unusedKeys.remove(getFileKey(Sha256.parse(id.digest())));
       readManifest(id.digest())
           .segments()
           .forEach(info -> unusedKeys.remove(getFileKey(info.digest())));
     }
     store.deleteAll(List.copyOf(unusedKeys));
-  }
-
-  public String getTable() {
-    return table;
   }
 
   private List<BlobInfo> listCommits() throws IOException {

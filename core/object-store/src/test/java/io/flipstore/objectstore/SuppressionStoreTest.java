@@ -89,11 +89,13 @@ class SuppressionStoreTest {
     commitChange(1, 1, false);
     SuppressionListId second = current;
     commitChange(2, 1, false);
-    assertThat(store.listOldObjects(Instant.MIN)).isEmpty();
-    store.deleteUnusedObjects(store.listOldObjects(Instant.MAX), List.of(first));
+    store.deleteUnusedObjects(Instant.MIN, List::of);
+    assertThat(bucket.list("tables/")).hasSize(9);
+    store.deleteUnusedObjects(Instant.MAX, () -> List.of(first));
     assertThat(bucket.list("tables/")).hasSize(5);
     assertThat(bucket.head(store.getFileKey(Sha256.parse(second.digest())))).isEmpty();
-    assertThat(new SuppressionStore(bucket, "cookies").readList(first).getKeyCount()).isEqualTo(1);
+    assertThat(new SuppressionStore(bucket, "cookies").readList(first.digest()).getKeyCount())
+        .isEqualTo(1);
     assertThat(readKeys(10).stream()).containsExactly(0, 1, 2);
   }
 

@@ -5,6 +5,7 @@ import io.flipstore.format.HashedRecord;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionReader;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.partitioner.BucketSet;
 import io.flipstore.partitioner.BucketWriter;
 import io.flipstore.partitioner.ExternalSorter;
@@ -89,7 +90,7 @@ public final class BuildComparer {
   }
 
   private BuildDiff mergePartitions(double fraction) throws IOException {
-    DiffCollector collector = new DiffCollector(oldBuild, newBuild);
+    DiffCollector collector = createCollector();
     // With the ranges of the larger partitions, no file is read more than twice.
     Manifest rangeBuild =
         oldBuild.getPartitionCount() < newBuild.getPartitionCount() ? oldBuild : newBuild;
@@ -104,6 +105,11 @@ public final class BuildComparer {
     return collector.createDiff();
   }
 
+  private DiffCollector createCollector() throws IOException {
+    return new DiffCollector(
+        oldBuild, newBuild, new SuppressionStore(store, newBuild.table()).readCurrentList());
+  }
+
   private void mergeRange(HashRange range, DiffCollector collector) throws IOException {
     try (BuildScanner oldRecords = new BuildScanner(store, oldBuild, range);
         BuildScanner newRecords = new BuildScanner(store, newBuild, range)) {
@@ -116,7 +122,7 @@ public final class BuildComparer {
   }
 
   private BuildDiff sortAndMerge() throws IOException {
-    DiffCollector collector = new DiffCollector(oldBuild, newBuild);
+    DiffCollector collector = createCollector();
     HashFunction hashFunction = new KeyHasher(newBuild.hashSeed())::hashKey;
     try (TemporaryDirectory directory = new TemporaryDirectory(settings.temporaryDirectory());
         BucketSet buckets =
@@ -181,7 +187,7 @@ public final class BuildComparer {
 
   /** With different seeds, the keys of one partition are spread over all of the other build's. */
   private BuildDiff lookUpSamples() throws IOException {
-    DiffCollector collector = new DiffCollector(oldBuild, newBuild);
+    DiffCollector collector = createCollector();
     List<HashedRecord> oldSample = readSample(oldBuild);
     lookUpRecords(
         Phase.READING,

@@ -8,6 +8,7 @@ import io.flipstore.builder.ExportWriter.BinaryFieldException;
 import io.flipstore.format.ContentDigest;
 import io.flipstore.format.HashedRecord;
 import io.flipstore.format.Manifest;
+import io.flipstore.format.suppression.SuppressionList;
 import io.flipstore.input.InputException;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.RecordSink;
@@ -16,6 +17,7 @@ import io.flipstore.input.SplitReader;
 import io.flipstore.input.reader.FileSource;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.partitioner.HashRange;
 import io.flipstore.partitioner.Interrupts;
 import io.flipstore.protocol.Limits;
@@ -46,21 +48,27 @@ public final class BuildExporter {
     this.progress = progress;
   }
 
-  /** Creates or replaces {@code output} atomically. A failure leaves it unchanged. */
-  public void exportBuild(Path output, ExportFormat format) throws IOException {
+  /**
+   * Creates or replaces {@code output} atomically, and returns its number of rows. Suppressed keys
+   * are left out. A failure leaves it unchanged.
+   */
+  public long exportBuild(Path output, ExportFormat format) throws IOException {
+    SuppressionList suppressed = new SuppressionStore(store, manifest.table()).readCurrentList();
     try (StagingDirectory directory = new StagingDirectory(output)) {
       Path file = directory.getPath().resolve("export" + format.getExtension());
-      ContentDigest digest = writeFile(file, format);
+      ContentDigest digest = writeFile(file, format, suppressed);
       verifyFile(file, format, digest);
       try (FileChannel channel = FileChannel.open(file, WRITE)) {
         channel.force(true);
       }
       Files.move(file, output, ATOMIC_MOVE);
+      return digest.getRecordCount();
     }
   }
 
   /** A Parquet column is text until one of its fields is not, which restarts the file. */
-  private ContentDigest writeFile(Path file, ExportFormat format) throws IOException {
+  private ContentDigest writeFile(Path file, ExportFormat format, SuppressionList suppressed)
+      throws IOException {
     Set<String> binaryColumns = new HashSet<>();
     while (true) {
       try (ExportWriter writer =
@@ -69,7 +77,7 @@ public final class BuildExporter {
             case JSONL -> new JsonLinesExportWriter(file);
             case PARQUET -> new ParquetExportWriter(file, binaryColumns);
           }) {
-        return writeRecords(writer);
+        return writeRecords(writer, suppressed);
       } catch (BinaryFieldException e) {
         if (format != ExportFormat.PARQUET) {
           throw createRefusal(format, String.valueOf(e.getMessage()), e);
@@ -80,7 +88,8 @@ public final class BuildExporter {
     }
   }
 
-  private ContentDigest writeRecords(ExportWriter writer) throws IOException {
+  private ContentDigest writeRecords(ExportWriter writer, SuppressionList suppressed)
+      throws IOException {
     AtomicLong writtenCount = new AtomicLong();
     double recordCount = Math.max(1, manifest.getRecordCount());
     return Workers.runInParallel(
@@ -90,6 +99,9 @@ public final class BuildExporter {
               ContentDigest digest = new ContentDigest();
               try (BuildScanner records = new BuildScanner(store, manifest, HashRange.ALL)) {
                 for (HashedRecord record; (record = records.readRecord()) != null; ) {
+                  if (suppressed.containsKey(record.getKey())) {
+                    continue;
+                  }
                   writer.writeRow(record.getKey(), record.getValue());
                   digest.addRecord(record);
                   writtenCount.lazySet(digest.getRecordCount());

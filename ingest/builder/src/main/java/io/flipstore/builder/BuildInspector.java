@@ -9,11 +9,13 @@ import io.flipstore.format.PatchReader;
 import io.flipstore.format.PatchSpec;
 import io.flipstore.format.PositionalReader;
 import io.flipstore.format.UnsupportedFormatException;
+import io.flipstore.format.suppression.SuppressionList;
 import io.flipstore.objectstore.BlobNotFoundException;
 import io.flipstore.objectstore.BlobReader;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
@@ -93,13 +95,15 @@ public final class BuildInspector {
   }
 
   /**
-   * Returns the value of each key, empty if it is absent. Reads only the indexes and blocks that
-   * they need.
+   * Returns the value of each key, empty if it is absent or suppressed. Reads only the indexes and
+   * blocks that they need.
    */
   public List<Optional<byte[]>> readValues(List<byte[]> keys) throws IOException {
+    SuppressionList suppressed = new SuppressionStore(store, manifest.table()).readCurrentList();
     KeyHasher hasher = new KeyHasher(manifest.hashSeed());
     Map<Integer, List<Integer>> indexesByPartition =
         IntStream.range(0, keys.size())
+            .filter(index -> !suppressed.containsKey(keys.get(index)))
             .boxed()
             .collect(
                 Collectors.groupingBy(index ->

@@ -6,6 +6,7 @@ import io.flipstore.builder.BuildDiff.Example;
 import io.flipstore.builder.BuildDiff.Excerpt;
 import io.flipstore.format.HashedRecord;
 import io.flipstore.format.Manifest;
+import io.flipstore.format.suppression.SuppressionList;
 import io.flipstore.input.row.JsonMembers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,7 @@ final class DiffCollector {
   private record Column(String name, LongAdder changedCount) {}
 
   /** Keeps the examples with the lowest hashes, so that they do not depend on thread timing. */
-  private static final class ChangeCounter {
+  private final class ChangeCounter {
     private final Change change;
     private final LongAdder keyCount = new LongAdder();
     private final NavigableMap<Long, Example> examplesByHash =
@@ -43,7 +44,8 @@ final class DiffCollector {
         byte @Nullable [] newValue,
         List<Column> changedColumns) {
       keyCount.increment();
-      if (Long.compareUnsigned(record.getHash(), maxExampleHash) <= 0) {
+      if (Long.compareUnsigned(record.getHash(), maxExampleHash) <= 0
+          && !suppressed.containsKey(record.getKey())) {
         addExample(
             record.getHash(),
             new Example(
@@ -66,13 +68,16 @@ final class DiffCollector {
 
   private final Manifest oldBuild;
   private final Manifest newBuild;
+  private final SuppressionList suppressed;
   private final List<Column> columns;
   private final ChangeCounter added = new ChangeCounter(Change.ADDED);
   private final ChangeCounter removed = new ChangeCounter(Change.REMOVED);
   private final ChangeCounter changed = new ChangeCounter(Change.CHANGED);
   private final LongAdder unchangedCount = new LongAdder();
 
-  DiffCollector(Manifest oldBuild, Manifest newBuild) {
+  /** The keys of {@code suppressed} are counted, but are no examples. */
+  DiffCollector(Manifest oldBuild, Manifest newBuild, SuppressionList suppressed) {
+    this.suppressed = suppressed;
     this.oldBuild = oldBuild;
     this.newBuild = newBuild;
     columns =

@@ -2,6 +2,7 @@ package io.flipstore.builder;
 
 import io.flipstore.format.InputStatistics;
 import io.flipstore.format.RecordSample;
+import io.flipstore.format.suppression.SuppressionList;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
 import io.flipstore.partitioner.BucketSet;
@@ -25,7 +26,8 @@ final class InputDistributor {
   private InputDistributor() {}
 
   /** Reads all of {@code source} into {@code buckets}. */
-  static Summary distributeRecords(BuildContext context, RecordSource source, BucketSet buckets)
+  static Summary distributeRecords(
+      BuildContext context, RecordSource source, BucketSet buckets, SuppressionList suppressed)
       throws IOException {
     long bufferBytes = chooseBufferBytes(context.settings());
     HashFunction hashFunction = context.createHashFunction();
@@ -38,7 +40,7 @@ final class InputDistributor {
               () ->
                   readSplits(
                       reader,
-                      new RecordDistributor(buckets, hashFunction, bufferBytes),
+                      new RecordDistributor(buckets, hashFunction, bufferBytes, suppressed),
                       maxRecordBytes,
                       context.settings(),
                       nextWorkerIndex.getAndIncrement()),

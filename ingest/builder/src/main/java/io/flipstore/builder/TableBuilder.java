@@ -9,6 +9,7 @@ import io.flipstore.input.history.InputHistory;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.partitioner.BucketSet;
 import io.flipstore.partitioner.DictionaryPlanner;
 import io.flipstore.partitioner.HashRange;
@@ -85,7 +86,12 @@ public final class TableBuilder {
     try (BucketSet buckets = new BucketSet(HashRange.ALL, BUCKET_INDEX_BITS, context.directory());
         PartitionUploader uploader =
             new PartitionUploader(store, Math.max(MIN_UPLOAD_COUNT, settings.getWorkerCount()))) {
-      InputDistributor.Summary input = InputDistributor.distributeRecords(context, source, buckets);
+      InputDistributor.Summary input =
+          InputDistributor.distributeRecords(
+              context,
+              source,
+              buckets,
+              new SuppressionStore(store, context.table()).readCurrentList());
       settings.expectations().checkRowCount(input.rowCount());
       BuildContext sizedContext = context.reserveRecordMemory(input.maxRecordBytes());
       int partitionCount =

@@ -2,6 +2,7 @@ package io.flipstore.spark;
 
 import io.flipstore.format.InputStatistics;
 import io.flipstore.format.ValueSample;
+import io.flipstore.format.suppression.SuppressionList;
 import io.flipstore.input.RecordSink;
 import io.flipstore.partitioner.HashFunction;
 import io.flipstore.partitioner.RecordTotals;
@@ -86,11 +87,14 @@ record ChunkShuffle(JavaRDD<byte[]> chunks, long hashSeed, int shardCount) {
   }
 
   /** Reads shards from the lowest hashes on, more in each job, until the sample is full. */
-  ValueSample readSample() throws IOException {
+  ValueSample readSample(SharedList suppressed) throws IOException {
     long seed = hashSeed;
     JavaRDD<byte[]> samples =
         chunks.mapPartitions(shardChunks ->
-            List.of(TaskResults.serializeResult(sampleChunks(shardChunks, seed))).iterator());
+            List.of(
+                    TaskResults.serializeResult(
+                        sampleChunks(shardChunks, seed, suppressed.readList())))
+                .iterator());
     ValueSample sample = new ValueSample();
     for (int start = 0; start < shardCount && !sample.isFull(); start = 4 * start + 1) {
       int[] shards = IntStream.range(start, Math.min(shardCount, 4 * start + 1)).toArray();
@@ -101,12 +105,16 @@ record ChunkShuffle(JavaRDD<byte[]> chunks, long hashSeed, int shardCount) {
     return sample;
   }
 
-  private static ValueSample sampleChunks(Iterator<byte[]> chunks, long hashSeed) {
+  private static ValueSample sampleChunks(
+      Iterator<byte[]> chunks, long hashSeed, SuppressionList suppressed) {
     HashFunction hashFunction = new KeyHasher(hashSeed)::hashKey;
     ValueSample sample = new ValueSample();
     chunks.forEachRemaining(chunk -> {
       for (int offset = 0; offset < chunk.length; offset += SpillRecord.getLength(chunk, offset)) {
-        SpillRecord.offerRecord(hashFunction, chunk, offset, sample);
+        if (!suppressed.containsKey(
+            chunk, offset + SpillRecord.HEADER_BYTES, SpillRecord.getKeyLength(chunk, offset))) {
+          SpillRecord.offerRecord(hashFunction, chunk, offset, sample);
+        }
       }
     });
     return sample;

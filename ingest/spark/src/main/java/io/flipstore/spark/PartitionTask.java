@@ -32,7 +32,12 @@ import org.apache.spark.api.java.function.Function2;
  *
  * @param shardBytes the average size of a shard's keys and values
  */
-record PartitionTask(StoreConnector connector, PartitionPlan plan, int shardCount, long shardBytes)
+record PartitionTask(
+    StoreConnector connector,
+    PartitionPlan plan,
+    int shardCount,
+    long shardBytes,
+    SharedList suppressed)
     implements Function2<Integer, Iterator<byte[]>, Iterator<PartitionTask.Result>> {
 
   record Result(
@@ -68,7 +73,7 @@ record PartitionTask(StoreConnector connector, PartitionPlan plan, int shardCoun
         BucketSet buckets =
             new BucketSet(plan.getRange(first, last), chooseBucketIndexBits(), directory)) {
       RecordDistributor distributor =
-          new RecordDistributor(buckets, hashFunction, WRITE_BUFFER_BYTES);
+          new RecordDistributor(buckets, hashFunction, WRITE_BUFFER_BYTES, suppressed.readList());
       while (chunks.hasNext()) {
         SpillRecord.readChunk(chunks.next(), distributor);
       }

@@ -14,6 +14,7 @@ import io.flipstore.input.row.Header;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.partitioner.DictionaryPlanner;
 import io.flipstore.partitioner.PartitionPlan;
 import io.flipstore.partitioner.PartitionResult;
@@ -224,18 +225,22 @@ public final class SparkTableBuilder {
             base.choosePartitionCount(
                 expectedTotals.getRawBytes(), expectedTotals.getRecordCount()));
     ChunkShuffle shards = input.alignShards(count, expectedTotals.getRawBytes());
+    SharedList suppressed =
+        new SharedList(
+            connector, table, new SuppressionStore(store, table).readCurrentId().digest());
     PartitionPlan plan =
         DictionaryPlanner.addDictionary(
             new PartitionPlan(table, id.value(), base.getHashSeed(), count, base.getFiles()),
             expectedTotals.getRecordCount(),
             store,
-            shards::readSample);
+            () -> shards.readSample(suppressed));
     PartitionTask task =
         new PartitionTask(
             connector,
             plan,
             shards.shardCount(),
-            expectedTotals.getRawBytes() / shards.shardCount());
+            expectedTotals.getRawBytes() / shards.shardCount(),
+            suppressed);
     List<PartitionTask.Result> results =
         TaskResults.collectResults(
             shards.chunks().mapPartitionsWithIndex(task, /* preservesPartitioning= */ false),

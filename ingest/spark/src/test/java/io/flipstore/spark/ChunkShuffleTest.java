@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ChunkShuffleTest {
+  private static final SharedList NO_LIST = new SharedList(null, "table", "");
   @AutoClose private static final SparkSession SESSION = ExportJob.createLocalSession();
   private static final int PARTITION_COUNT = 6;
   private static final long HASH_SEED = 3;
@@ -50,7 +51,8 @@ class ChunkShuffleTest {
   }
 
   private static ValueDictionary chooseDictionary(ChunkShuffle shards) throws IOException {
-    return DictionarySelector.chooseDictionary(shards.readSample(), 10_000, ValueDictionary.NONE);
+    return DictionarySelector.chooseDictionary(
+        shards.readSample(NO_LIST), 10_000, ValueDictionary.NONE);
   }
 
   /** Some values exceed a chunk. */
@@ -76,7 +78,8 @@ class ChunkShuffleTest {
             null,
             new PartitionPlan("table", 1, HASH_SEED, PARTITION_COUNT, BaseFiles.NONE),
             shards.shardCount(),
-            /* shardBytes= */ 1);
+            /* shardBytes= */ 1,
+            NO_LIST);
     List<byte[]>[] chunks =
         shards.chunks().collectPartitions(IntStream.range(0, shards.shardCount()).toArray());
     List<PartitionInfo> partitions = new ArrayList<>();

@@ -32,7 +32,12 @@ class PartitionTaskTest {
 
   private PartitionTask.Result runAttempt(String value) throws IOException {
     byte[] chunk = ("\5\0\0\2\0k" + value).getBytes(UTF_8); // A 5-byte value and a 1-byte key.
-    return new PartitionTask(null, new PartitionPlan("table", 1, 2, 1, BaseFiles.NONE), 1, 6)
+    return new PartitionTask(
+            null,
+            new PartitionPlan("table", 1, 2, 1, BaseFiles.NONE),
+            1,
+            6,
+            new SharedList(null, "table", ""))
         .produceShard(0, List.of(chunk).iterator(), directory, store);
   }
 }

@@ -14,6 +14,7 @@ import io.flipstore.coordinator.bucket.BucketWitness;
 import io.flipstore.coordinator.bucket.BuildDeleter;
 import io.flipstore.coordinator.bucket.PublishRecordWriter;
 import io.flipstore.coordinator.bucket.PublishService;
+import io.flipstore.coordinator.bucket.SuppressionService;
 import io.flipstore.coordinator.bucket.TableRecorder;
 import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.Ensemble;
@@ -285,6 +286,7 @@ final class RoleRunner implements RoleSource {
               loop,
               new PublishService(loop, blobStore, deleter),
               new BucketPurger(loop, blobStore, bucket, deleter),
+              new SuppressionService(loop, blobStore),
               recorder,
               swapLatency,
               new FleetTraffic(() -> System.nanoTime() / 1_000_000));

@@ -207,11 +207,12 @@ public final class Cluster {
       }
       List<Version> versions = table.getPlacedVersions();
       for (Version version : versions) {
+        boolean isRequired = version.isServed() || version.isAwaitingRenumbering();
         Placement.Role role =
             new Placement.Role(
-                version.isServed(),
+                isRequired,
                 version.number == versions.getLast().number,
-                version.isServed() && version.isPending());
+                isRequired && version.isPending());
         roles.merge(version.buildId, role, Placement.Role::combineWith);
       }
     }

@@ -137,6 +137,8 @@ final class DatasetRestorer {
     Map<String, WitnessedVersion> newest =
         findNewestVersions(version ->
             version.mayBePublished()
+                // It may have cancelled a publish, whose new number only the history would have.
+                && (version.isInHistory() || version.findKind() != VersionKind.SUPPRESSION)
                 && (!version.isProvisionalRollback() || isRollbackDue(version)));
     boolean isComplete = true;
     for (WitnessedTable table : tables) {
@@ -351,7 +353,8 @@ final class DatasetRestorer {
             : table.witness.settings().failedPublish(),
         List.of(),
         history == null ? List.of() : history.value().appliedRequestIds(),
-        history == null ? List.of() : history.value().requestedBuildIds());
+        history == null ? List.of() : history.value().requestedBuildIds(),
+        table.findNewestSuppressionList());
   }
 
   private void warnOfMissingManifests(WitnessedTable table, Set<BuildId> purgedBuilds) {
@@ -440,7 +443,8 @@ final class DatasetRestorer {
             isResumed && source.isCarried(),
             null,
             source.earlierDataTimeMillis(),
-            isResumed && source.isUrgent()),
+            isResumed && source.isUrgent(),
+            table.findNewestSuppressionList()),
         VersionState.STAGING,
         SwapOutcome.PENDING,
         null,

@@ -12,6 +12,7 @@ import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.DatasetStatus;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.SuppressionStatus;
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
@@ -19,6 +20,7 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.reconciler.membership.FailureDetector;
 import io.flipstore.reconciler.membership.HeartbeatProcessor;
 import io.flipstore.reconciler.membership.Server;
@@ -42,6 +44,7 @@ import io.flipstore.reconciler.rollout.Retirement;
 import io.flipstore.reconciler.rollout.Rollbacks;
 import io.flipstore.reconciler.rollout.Rollout;
 import io.flipstore.reconciler.rollout.StagedBuilds;
+import io.flipstore.reconciler.rollout.Suppressions;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.rollout.VersionLedger;
@@ -56,7 +59,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +92,7 @@ public final class Reconciler {
   private final Retention retention;
   private final DatasetJoins joins;
   private final StagedBuilds stagedBuilds;
+  private final Suppressions suppressions;
   private final RoutingBuilder routing;
   private final StatusReporter status;
   private final SwapProgress progress;
@@ -129,7 +132,8 @@ public final class Reconciler {
     joins = new DatasetJoins(cluster, ledger, retirement, progress);
     stagedBuilds = new StagedBuilds(cluster, capacity);
     retention = new Retention(cluster, publisher);
-    status = new StatusReporter(cluster, progress, retention, zones);
+    suppressions = new Suppressions(cluster, ledger, publisher, progress);
+    status = new StatusReporter(cluster, progress, retention, zones, suppressions);
     routing = new RoutingBuilder(cluster);
     routing.updateRouting();
   }
@@ -378,22 +382,24 @@ public final class Reconciler {
   /** Returns the servers that may still answer from a version that a drop has removed. */
   public List<String> getDropPendingServerIds(String table) {
     cluster.readClock();
-    Table dropped = cluster.getTable(table);
-    long maxLeaseMillis = cluster.earlierLeases.getMaxLeaseMillis();
-    return Stream.concat(
-            cluster.fleet.getServers().stream()
-                .filter(server ->
-                    dropped.mayServeDroppedVersion(
-                        server,
-                        cluster.nowMillis,
-                        cluster.earlierLeases.hasUnknownLease(server)
-                            ? Long.MAX_VALUE
-                            : maxLeaseMillis))
-                .map(server -> server.id),
-            cluster.removedServers.getDropPendingIds(dropped))
-        .distinct()
-        .sorted()
-        .toList();
+    return cluster.getTable(table).getLastDrop().getPendingServerIds(cluster);
+  }
+
+  public SuppressionListId getSuppressionList(String table) {
+    return cluster.getTable(table).getSuppressionList();
+  }
+
+  /** Calls {@link Suppressions#replaceList}. The bucket must have the list. */
+  public boolean replaceSuppressionList(
+      String table, String baseDigest, String digest, int keyCount) {
+    cluster.readClock();
+    return suppressions.replaceList(cluster.getTable(table), baseDigest, digest, keyCount);
+  }
+
+  /** Returns how far the table's list with {@code sequence} has reached the servers. */
+  public SuppressionStatus getSuppressionStatus(String table, long sequence) {
+    cluster.readClock();
+    return suppressions.getStatus(cluster.getTable(table), sequence);
   }
 
   /** Notes the highest version in the bucket's drop record of a table. */
@@ -575,6 +581,7 @@ public final class Reconciler {
         retirement.retireOlderVersions(active);
       }
     }
+    suppressions.advanceDataset(dataset);
     // Last, so that the first routing with an automatic rollback already announces it.
     dataset
         .getVersionsInState(VersionState.STAGING)

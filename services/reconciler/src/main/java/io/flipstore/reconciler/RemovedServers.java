@@ -1,7 +1,6 @@
 package io.flipstore.reconciler;
 
 import io.flipstore.reconciler.membership.Server;
-import io.flipstore.reconciler.rollout.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,13 +45,11 @@ public final class RemovedServers {
     return List.copyOf(reportsById.keySet());
   }
 
-  /**
-   * Returns the servers that may still answer from a version that a drop of {@code table} removed.
-   */
-  Stream<String> getDropPendingIds(Table table) {
+  /** Returns the servers that may still answer from the withdrawn versions. */
+  Stream<String> getPendingIds(Withdrawal withdrawal) {
     return reportsById.entrySet().stream()
         .filter(entry ->
-            table.mayServeDroppedVersion(
+            withdrawal.isPending(
                 entry.getValue().routingRevision(),
                 entry.getValue().heartbeatMillis(),
                 cluster.nowMillis,

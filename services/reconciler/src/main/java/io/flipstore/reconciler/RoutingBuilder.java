@@ -67,27 +67,7 @@ final class RoutingBuilder {
     for (Table table : cluster.tables.values()) {
       TableRouting previous = routing.tables().get(table.name);
       List<VersionRouting> versions =
-          Stream.concat(
-                  Stream.ofNullable(table.findStagedBuild())
-                      .map(staged ->
-                          createVersion(
-                              VersionRouting.UNPUBLISHED,
-                              null,
-                              staged.build(),
-                              VersionPhase.DOWNLOADING,
-                              false,
-                              false,
-                              isDownloadReadinessDue)),
-                  table.getRoutedVersions().stream()
-                      .map(version ->
-                          createVersion(
-                              version.number,
-                              version.publication.dataset(),
-                              version.publication.build(),
-                              getPhase(version),
-                              !Announcements.isAnnouncedInRouting(version),
-                              version.datasetVersion.isUrgent(),
-                              isDownloadReadinessDue)))
+          createVersions(table, isDownloadReadinessDue)
               .map(version ->
                   reuseIfEqual(
                       previous == null ? null : previous.findVersion(version.version()), version))
@@ -168,7 +148,8 @@ final class RoutingBuilder {
     return TaggedFields.EMPTY
         .withValue(TableRouting.DATASET, dataset == null || table.isJoining() ? "" : dataset)
         .withValue(TableRouting.UNRECORDED_ROLLBACKS, findUnrecordedRollbacks(table))
-        .withValue(TableRouting.HAS_WAITING_RETRY, table.hasWaitingRetry());
+        .withValue(TableRouting.HAS_WAITING_RETRY, table.hasWaitingRetry())
+        .withValue(TableRouting.SUPPRESSION_LIST, table.getSuppressionList());
   }
 
   private static List<UnrecordedRollback> findUnrecordedRollbacks(Table table) {
@@ -201,13 +182,53 @@ final class RoutingBuilder {
     };
   }
 
+  /** Returns the table's entries in ascending order of their numbers. */
+  private Stream<VersionRouting> createVersions(Table table, boolean isDownloadReadinessDue) {
+    Stream<VersionRouting> renumbered =
+        table.getPlacedVersions().stream()
+            .filter(Version::isAwaitingRenumbering)
+            .map(version ->
+                createVersion(
+                    VersionRouting.RENUMBERED,
+                    version.publication.build(),
+                    VersionPhase.DOWNLOADING,
+                    TaggedFields.EMPTY,
+                    isDownloadReadinessDue));
+    Stream<VersionRouting> staged =
+        Stream.ofNullable(table.findStagedBuild())
+            .map(record ->
+                createVersion(
+                    VersionRouting.UNPUBLISHED,
+                    record.build(),
+                    VersionPhase.DOWNLOADING,
+                    TaggedFields.EMPTY,
+                    isDownloadReadinessDue));
+    return Stream.concat(
+        Stream.concat(renumbered, staged),
+        table.getRoutedVersions().stream()
+            .map(version ->
+                createVersion(
+                    version.number,
+                    version.publication.build(),
+                    getPhase(version),
+                    createVersionFields(version),
+                    isDownloadReadinessDue)));
+  }
+
+  private static TaggedFields createVersionFields(Version version) {
+    return TaggedFields.EMPTY
+        .withValue(VersionRouting.IS_UNANNOUNCED, !Announcements.isAnnouncedInRouting(version))
+        .withValue(VersionRouting.IS_URGENT, version.datasetVersion.isUrgent())
+        .withValue(
+            VersionRouting.ISSUING_DATASET, requireNonNullElse(version.publication.dataset(), ""))
+        .withValue(VersionRouting.SUPPRESSION_LIST, version.publication.suppressionList());
+  }
+
   private VersionRouting createVersion(
       long number,
-      @Nullable String dataset,
       BuildSummary build,
       VersionPhase phase,
-      boolean isUnannounced,
-      boolean isUrgent,
+      TaggedFields fields,
       boolean isDownloadReadinessDue) {
     return new VersionRouting(
             number,
@@ -216,12 +237,7 @@ final class RoutingBuilder {
             phase,
             requireNonNull(cluster.placements.get(build.buildId()))
                 .getReplicaLists(phase == VersionPhase.DOWNLOADING && !isDownloadReadinessDue))
-        .withFields(
-            TaggedFields.EMPTY
-                .withValue(VersionRouting.IS_UNANNOUNCED, isUnannounced)
-                .withValue(VersionRouting.IS_URGENT, isUrgent)
-                .withValue(VersionRouting.BUILT_AT_MILLIS, build.builtAtMillis())
-                .withValue(VersionRouting.ISSUING_DATASET, requireNonNullElse(dataset, "")));
+        .withFields(fields.withValue(VersionRouting.BUILT_AT_MILLIS, build.builtAtMillis()));
   }
 
   private static <T> T reuseIfEqual(@Nullable T previous, T next) {

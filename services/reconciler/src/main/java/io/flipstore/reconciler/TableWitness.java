@@ -2,6 +2,7 @@ package io.flipstore.reconciler;
 
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableSettings;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param builds those of the builds that {@link StateRestorer#getKnownBuilds} names whose manifests
  *     are intact
  * @param deletedBuilds those of them that have no manifest
+ * @param suppressionList that of the newest commit record
  */
 public record TableWitness(
     String table,
@@ -29,7 +31,8 @@ public record TableWitness(
     @Nullable Snapshot<TableHistory> history,
     List<RecordedVersion> records,
     Map<BuildId, BuildDescription> builds,
-    Set<BuildId> deletedBuilds) {
+    Set<BuildId> deletedBuilds,
+    SuppressionListId suppressionList) {
   /**
    * A publish record. Its facts are those of {@link Publication}.
    *
@@ -61,6 +64,7 @@ public record TableWitness(
         history,
         records,
         newBuilds,
-        newDeletedBuilds);
+        newDeletedBuilds,
+        suppressionList);
   }
 }

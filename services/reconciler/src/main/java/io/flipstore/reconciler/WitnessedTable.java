@@ -9,6 +9,7 @@ import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.UnrecordedRollback;
 import io.flipstore.protocol.routing.VersionPhase;
@@ -162,6 +163,9 @@ final class WitnessedTable {
         storedVersions.remove(version.version());
         addPublication(describeRoutedVersion(version));
       }
+      SuppressionListId list = version.fields().getValue(VersionRouting.SUPPRESSION_LIST);
+      publications.computeIfPresent(
+          version.version(), (_, publication) -> publication.withSuppressionList(list));
     }
   }
 
@@ -205,6 +209,15 @@ final class WitnessedTable {
             droppedVersion,
             history == null ? 0 : history.value().highestVersion(),
             publications.isEmpty() ? 0 : publications.lastKey()));
+  }
+
+  /** Returns the newest list that any source names, also for a table that has been dropped. */
+  SuppressionListId findNewestSuppressionList() {
+    return Stream.concat(
+            Stream.ofNullable(witness.history()).map(history -> history.value().suppressionList()),
+            Stream.ofNullable(routing.tables().get(name))
+                .map(table -> table.fields().getValue(TableRouting.SUPPRESSION_LIST)))
+        .reduce(witness.suppressionList(), SuppressionListId::selectNewer);
   }
 
   boolean hasPublishRecord(long number) {

@@ -239,6 +239,9 @@ final class WitnessedVersion {
     if (isAbandoned) {
       flags.add(Flag.ABANDONED);
     }
+    if (stored != null && stored.flags().contains(Flag.RENUMBERED)) {
+      flags.add(Flag.RENUMBERED);
+    }
     if (outcome != SwapOutcome.LIVE && publishedAtMillis != null && !wasActivated()) {
       // No witness shows that it was never delivered, so its successor must be announced.
       flags.add(Flag.FULLY_STAGED);

@@ -37,6 +37,7 @@ import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.StateFileWriter;
 import io.flipstore.server.storage.Volume;
 import io.flipstore.server.storage.Volumes;
+import io.flipstore.server.suppression.SuppressionLoader;
 import io.flipstore.server.transfer.FileReconciler;
 import io.flipstore.server.transfer.TransferContext;
 import java.io.IOException;
@@ -64,6 +65,7 @@ public final class Server implements AutoCloseable {
   private final LookupServer lookupServer;
   private final ServingState state;
   private final FileReconciler reconciler;
+  private final SuppressionLoader suppressions;
   private final CanarySampler canary;
   private final HeartbeatLoop heartbeats;
 
@@ -151,6 +153,15 @@ public final class Server implements AutoCloseable {
               transfers.pacer()::acquireLookups);
       closeActions.push(canary::close);
 
+      suppressions =
+          new SuppressionLoader(
+              directory.getRoot(),
+              state,
+              blobStore,
+              new ServiceClient(configuration),
+              this::requestHeartbeat);
+      state.setRoutingListener(suppressions::requestPass);
+      closeActions.push(suppressions::close);
       Limits.checkName("zone", zone);
       long incarnation = new SecureRandom().nextLong();
       List<Long> copyIds = directory.getCopyIds();
@@ -228,6 +239,7 @@ public final class Server implements AutoCloseable {
         .addRoutes(service);
     new RecoveryRoutes(routingStore, state).addRoutes(service);
     canary.addRoutes(service);
+    suppressions.addRoutes(service);
     service.start();
   }
 
@@ -260,6 +272,10 @@ public final class Server implements AutoCloseable {
         file.partition(),
         volume.getDisk(),
         volume.supportsDirectIo());
+  }
+
+  private void requestHeartbeat() {
+    heartbeats.requestHeartbeat();
   }
 
   private void reportDamage(OpenPartition file, IOException failure) {

@@ -300,7 +300,9 @@ class ConsoleTest {
             List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP, awaitedServerCount > 0)),
             null,
             new SwapLatency(slow, slow),
-            null);
+            null,
+            false,
+            0);
     return new TableStatus(
         name,
         null,
@@ -315,6 +317,7 @@ class ConsoleTest {
             name, new BuildId(3), 100, 5000, 0, null, true, List.of("c"), List.of(), List.of()),
         null,
         List.of(),
+        null,
         null);
   }
 

@@ -52,24 +52,31 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
    */
   static final long FIRST_ZONE_SEED = 2_500_000;
 
+  /**
+   * Seeds from this one up to the zone seeds suppress keys. Some of them also have a dataset, fleet
+   * splits, the commands or zone changes.
+   */
+  static final long FIRST_SUPPRESSION_SEED = 2_300_000;
+
   /** Returns the first violation of an {@link Invariant} under {@code seed}, if there is one. */
   @Override
   public Optional<String> apply(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try {
-      boolean hasZoneChanges = seed >= FIRST_ZONE_SEED && seed < FIRST_COMMAND_SEED;
+      boolean hasSuppressions = seed >= FIRST_SUPPRESSION_SEED && seed < FIRST_ZONE_SEED;
+      boolean isMixed = seed >= FIRST_SUPPRESSION_SEED && seed < FIRST_COMMAND_SEED;
+      boolean hasZoneChanges = isMixed && (!hasSuppressions || seed % 5 == 0);
       boolean hasCommands =
-          (seed >= FIRST_COMMAND_SEED && seed < FIRST_SPLIT_SEED)
-              || (hasZoneChanges && seed % 3 == 0);
+          (seed >= FIRST_COMMAND_SEED && seed < FIRST_SPLIT_SEED) || (isMixed && seed % 3 == 0);
       runScenario(
           cluster,
           (seed >= FIRST_DATASET_SEED && (seed < FIRST_RELEASED_BUCKET_SEED || seed % 4 < 2))
-              || (hasCommands && seed % 4 < 2),
+              || ((hasCommands || hasSuppressions) && seed % 4 < 2),
           seed >= FIRST_PATCH_SEED,
-          (seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED)
-              || (hasZoneChanges && seed % 3 == 1),
+          (seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED) || (isMixed && seed % 3 == 1),
           hasCommands,
-          hasZoneChanges);
+          hasZoneChanges,
+          hasSuppressions);
       return Optional.empty();
     } catch (AssertionError violation) {
       return Optional.of(
@@ -105,7 +112,8 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
       boolean hasPatches,
       boolean hasFleetSplits,
       boolean hasCommands,
-      boolean hasZoneChanges) {
+      boolean hasZoneChanges,
+      boolean hasSuppressions) {
     InvariantChecker checker = new InvariantChecker(cluster);
     List<String> zones =
         List.of("a", "b", "c").subList(0, Math.min(3, cluster.random.nextInt(1, 6)));
@@ -160,6 +168,11 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     }
     tables.stream().limit(2).forEach(table -> cluster.startSwap(table, operator.createBuild()));
     operator.startOperations();
+    SuppressionOperator suppressions =
+        new SuppressionOperator(cluster, tables, FAULT_PERIOD_MILLIS);
+    if (hasSuppressions) {
+      suppressions.startOperations();
+    }
     if (hasFaults) {
       FaultInjector faults = new FaultInjector(cluster, checker, FAULT_PERIOD_MILLIS);
       faults.startFaults();
@@ -205,6 +218,7 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
         status ->
             status.coverage().size() == status.activeVersions().size()
                 && status.coverage().stream().allMatch(coverage -> coverage.minReplicaCount() > 0));
+    suppressions.waitUntilConfirmed();
     checkLookupsSucceed(cluster, clients);
   }
 

@@ -44,6 +44,11 @@ class FaultSimulationTest {
   }
 
   @Test
+  void keepsEveryInvariantWhileKeysAreSuppressed() {
+    assertNoViolation(FaultSimulation.FIRST_SUPPRESSION_SEED, 500);
+  }
+
+  @Test
   void keepsEveryInvariantWithTheBucketOfAnEarlierRelease() {
     assertNoViolation(FaultSimulation.FIRST_RELEASED_BUCKET_SEED, 500);
   }
@@ -167,7 +172,7 @@ class FaultSimulationTest {
     List<Routing> routings = new ArrayList<>();
     cluster.commitListeners.add(routings::add);
     FaultSimulation.runScenario(
-        cluster, seed % 2 == 0, seed % 3 == 0, false, seed % 5 == 0, seed % 7 == 0);
+        cluster, seed % 2 == 0, seed % 3 == 0, false, seed % 5 == 0, seed % 7 == 0, seed % 4 == 0);
     return routings;
   }
 }

@@ -28,6 +28,12 @@ enum Invariant {
   ZONE_LIFE_CYCLE,
   /** Only a restore can lose a raise of the feature level, and no older server gets a lease. */
   FEATURE_LEVEL,
+  /**
+   * An acknowledged key stays on its table's list. Once the wait has succeeded, no server would
+   * answer with it.
+   */
+  SUPPRESSED_KEY_ABSENT,
+
   /** At most one process holds a server identity. */
   UNIQUE_IDENTITY,
   /** Once faults stop, pending swaps finish, replicas are restored and new publishes go live. */

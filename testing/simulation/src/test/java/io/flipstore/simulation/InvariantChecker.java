@@ -1,5 +1,6 @@
 package io.flipstore.simulation;
 
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
@@ -8,12 +9,15 @@ import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.state.TableSettings;
+import io.flipstore.reconciler.state.VersionRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,6 +38,10 @@ final class InvariantChecker {
   private final Map<String, Map<Long, Long>> coveredFlipMillis = new HashMap<>();
 
   private final Set<Flip> forcedFlips = new HashSet<>();
+  private final Map<String, NavigableSet<Long>> activatedVersions = new HashMap<>();
+
+  /** By table, the suppressions that a download has followed with its earlier deadline. */
+  private final Map<String, Set<Long>> insertedVersions = new HashMap<>();
 
   InvariantChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -141,15 +149,16 @@ final class InvariantChecker {
   }
 
   /**
-   * Returns whether an unreachable zone left an abandoned build for {@code version} at least 3
-   * heartbeat intervals after a zone that covers it did. Reading abandoned data is worse than
-   * reading from another zone.
+   * Returns whether an unreachable zone left an abandoned build or suppressed keys for {@code
+   * version} at least 3 heartbeat intervals after a zone that covers it did. Reading abandoned data
+   * is worse than reading from another zone.
    */
   boolean wasForcedByRollback(String zone, String table, VersionRouting version) {
     return forcedFlips.contains(new Flip(zone, table, version.version()));
   }
 
   private void recordFlip(Flip flip, TableRouting before, Routing next) {
+    activatedVersions.computeIfAbsent(flip.table(), _ -> new TreeSet<>()).add(flip.version());
     Map<Long, Long> flipMillis =
         coveredFlipMillis.computeIfAbsent(flip.table(), _ -> new HashMap<>());
     Long firstMillis = flipMillis.get(flip.version());
@@ -169,10 +178,20 @@ final class InvariantChecker {
     } else if (previousVersion != flip.version()
         && cluster.getNowMillis() - firstMillis
             >= 3 * cluster.settings.heartbeatInterval().toMillis()
-        && isAbandoned(flip.table(), previousVersion)
+        && (isAbandoned(flip.table(), previousVersion)
+            || isSuppression(flip.table(), flip.version()))
         && !isReachable(flip.zone())) {
       forcedFlips.add(flip);
     }
+  }
+
+  private boolean isSuppression(String table, long version) {
+    return cluster.committedState.tables().stream()
+        .filter(record -> record.name().equals(table))
+        .flatMap(record -> record.versions().stream())
+        .map(VersionRecord::publication)
+        .anyMatch(publication ->
+            publication.version() == version && publication.kind() == VersionKind.SUPPRESSION);
   }
 
   private boolean isAbandoned(String table, long version) {
@@ -194,6 +213,12 @@ final class InvariantChecker {
       table.versions().stream()
           .filter(VersionRouting::isPublished)
           .forEach(version -> recordPublish(table.name(), version));
+      if (isSuppression(table.name(), table.versions().getLast().version())
+          && table.fields().getValue(TableRouting.HAS_WAITING_RETRY)) {
+        insertedVersions
+            .computeIfAbsent(table.name(), _ -> new HashSet<>())
+            .add(table.versions().getLast().version());
+      }
       table
           .activeVersions()
           .forEach(
@@ -297,9 +322,19 @@ final class InvariantChecker {
 
   /** P3 takes precedence over P4 in the last eighth of a deadline. */
   private boolean isDeadlineNear(String table, VersionRouting version) {
-    return publishes.get(table).higherEntry(version.version()).getValue().deadlineMillis()
-            - cluster.getNowMillis()
+    return getExpiryMillis(table, version.version()) - cluster.getNowMillis()
         <= cluster.settings.deadline().toMillis() / 8;
+  }
+
+  /**
+   * Returns the deadline of the version's successor, or of the download that it has interrupted.
+   */
+  private long getExpiryMillis(String table, long version) {
+    long number = version;
+    while (insertedVersions.getOrDefault(table, Set.of()).contains(number)) {
+      number = activatedVersions.get(table).lower(number);
+    }
+    return publishes.get(table).higherEntry(number).getValue().deadlineMillis();
   }
 
   private boolean isFirstPublishOfBuild(String table, VersionRouting version) {

@@ -45,6 +45,9 @@ final class RollbackInvariantChecker {
   /** The builds that some server has compared with their predecessor, without a loss of hits. */
   private final Set<BuildId> checkedBuilds = new HashSet<>();
 
+  /** The suppressions that a downloading version has followed, with its earlier deadline. */
+  private final Set<String> insertedVersions = new HashSet<>();
+
   private record CanaryResult(SimulatedServer server, long version) {}
 
   RollbackInvariantChecker(SimulatedCluster cluster, String trafficTable, Set<BuildId> badBuilds) {
@@ -120,6 +123,10 @@ final class RollbackInvariantChecker {
 
   private void checkVersion(TableRecord table, VersionRecord version, VersionRecord before) {
     if (before == null) {
+      VersionRecord preceding = findVersion(table, getNumber(version) - 1);
+      if (version.flags().contains(VersionRecord.Flag.RENUMBERED) && preceding != null) {
+        insertedVersions.add(getName(preceding));
+      }
       if (version.publication().kind() == VersionKind.AUTOMATIC_ROLLBACK) {
         checkRollbackTarget(table, version);
       }
@@ -208,6 +215,9 @@ final class RollbackInvariantChecker {
                 !isCancelled(older)
                     && !(older.stage() == VersionState.REMOVED
                         && cancelledVersions.contains(getName(older))))
+            .filter(older ->
+                older.publication().kind() != VersionKind.SUPPRESSION
+                    || !insertedVersions.contains(getName(older)))
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);

@@ -7,6 +7,7 @@ import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.client.embedding.VersionRule;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.StateRestorer;
@@ -196,7 +197,16 @@ class RollbackScenarioTest extends ScenarioFixture {
   void restoreKeepsTheIdentityOfABuildWhoseManifestIsGone() {
     swapTo(createBuild(1, 1_234, "string", 0));
     TableWitness witness =
-        new TableWitness(TABLE, 1, 0, TableSettings.DEFAULTS, null, List.of(), Map.of(), Set.of());
+        new TableWitness(
+            TABLE,
+            1,
+            0,
+            TableSettings.DEFAULTS,
+            null,
+            List.of(),
+            Map.of(),
+            Set.of(),
+            SuppressionListId.NONE);
 
     ClusterState state =
         StateRestorer.restoreState(

@@ -173,6 +173,13 @@ class SafetyRuleRemovalTest {
             Body.RETURN_TRUE,
             Invariant.FEATURE_LEVEL,
             FaultSimulation.FIRST_ZONE_SEED),
+        new Removal(
+            "reconciler.Withdrawal",
+            "isPending",
+            Body.RETURN_FALSE,
+            Invariant.SUPPRESSED_KEY_ABSENT,
+            FaultSimulation.FIRST_SUPPRESSION_SEED),
+
         // These rules live in code that does I/O, so they are removed from the simulation's models.
         new Removal(
             "simulation.SimulatedCommand",

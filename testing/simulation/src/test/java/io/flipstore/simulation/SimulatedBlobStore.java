@@ -2,6 +2,7 @@ package io.flipstore.simulation;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.StateRestorer;
@@ -57,6 +58,9 @@ final class SimulatedBlobStore {
 
   /** The builds whose patches produce wrong files. */
   final Set<BuildId> damagedPatches = new HashSet<>();
+
+  /** The keys of each suppression list, by digest. */
+  final Map<String, Set<Integer>> suppressionLists = new HashMap<>(Map.of("", Set.of()));
 
   boolean isDown;
 
@@ -196,6 +200,7 @@ final class SimulatedBlobStore {
             .orElse(null),
         List.copyOf(records.values()),
         intactBuilds,
-        Set.copyOf(deletedBuilds));
+        Set.copyOf(deletedBuilds),
+        SuppressionListId.NONE);
   }
 }

@@ -29,6 +29,10 @@ final class SimulatedCommand {
     startMillis = cluster.getNowMillis();
   }
 
+  boolean hasReturned() {
+    return hasReturned;
+  }
+
   void sendAttempt() {
     int attempt = ++attemptNumber;
     if (hasReturned) {

@@ -10,6 +10,7 @@ import io.flipstore.adminapi.heartbeat.ServerResources;
 import io.flipstore.adminapi.heartbeat.VersionReport;
 import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
@@ -24,8 +25,10 @@ import io.flipstore.simulation.SimulatedLeader.Reply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -107,6 +110,9 @@ final class SimulatedServer {
 
   private long lastDownloadMillis;
 
+  /** The digests of the suppression lists on the disk. */
+  private final Set<String> listDigests = new HashSet<>();
+
   SimulatedServer(SimulatedCluster cluster, String id, String zone, String address) {
     this.cluster = cluster;
     this.id = id;
@@ -165,6 +171,7 @@ final class SimulatedServer {
 
   void replaceDisk() {
     disk.deleteAllFiles();
+    listDigests.clear();
     diskId = cluster.random.nextLong();
     highestRevision = 0;
   }
@@ -191,6 +198,7 @@ final class SimulatedServer {
     return version != null
             && version.phase() != VersionPhase.RETAINED
             && leases.isValid(table, number, readClockNanos())
+            && hasSuppressionList(version)
         ? version
         : null;
   }
@@ -230,6 +238,7 @@ final class SimulatedServer {
   }
 
   private void sendHeartbeat() {
+    downloadSuppressionLists();
     downloadFiles();
     long sentNanos = readClockNanos();
     long sentMillis = cluster.getNowMillis();
@@ -264,7 +273,7 @@ final class SimulatedServer {
       for (VersionRouting version : table.versions()) {
         long remainingMillis =
             leases.getLeaseRemainingMillis(table.name(), version.version(), nowNanos);
-        if (remainingMillis > 0) {
+        if (remainingMillis > 0 && hasSuppressionList(version)) {
           boolean hasTraffic = trafficTable == null || trafficTable.equals(table.name());
 
           versions.add(
@@ -355,6 +364,26 @@ final class SimulatedServer {
             disk.deleteFiles(build.buildId(), partitions, plan.pendingBuilds().contains(build)));
     hasPendingBuilds = !plan.pendingBuilds().isEmpty();
     return plan;
+  }
+
+  private boolean hasSuppressionList(VersionRouting version) {
+    SuppressionListId list = version.fields().getValue(VersionRouting.SUPPRESSION_LIST);
+    return list.isNone() || listDigests.contains(list.digest());
+  }
+
+  private void downloadSuppressionLists() {
+    for (TableRouting table : routing.tables().values()) {
+      for (VersionRouting version : table.versions()) {
+        if (!hasSuppressionList(version)
+            && downloadRateFactor > 0
+            && ((!cluster.blobStore.isDown && !cluster.isolatedZones.contains(zone))
+                || cluster.servers.stream()
+                    .anyMatch(
+                        peer -> peer.isReachableFrom(zone) && peer.hasSuppressionList(version)))) {
+          listDigests.add(version.fields().getValue(VersionRouting.SUPPRESSION_LIST).digest());
+        }
+      }
+    }
   }
 
   private void downloadFiles() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     followed it
  * @param purgePendingServerIds the servers that may still hold files of a purged build
  * @param swapFailure null unless the last publish was rejected or rolled back automatically
+ * @param suppression that of the newest list; null if the table never had one
  */
 public record TableStatus(
     String name,
@@ -32,4 +33,5 @@ public record TableStatus(
     @Nullable StagedBuildStatus stagedBuild,
     @Nullable PublishRejection lastRejection,
     List<String> purgePendingServerIds,
-    @Nullable String swapFailure) {}
+    @Nullable String swapFailure,
+    @Nullable SuppressionStatus suppression) {}

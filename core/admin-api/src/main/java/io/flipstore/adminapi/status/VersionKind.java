@@ -10,5 +10,10 @@ public enum VersionKind {
   /** The newest known build was published again after the coordinators' state was lost. */
   RESTORE,
   /** The live builds were published again under one number, because tables joined a dataset. */
-  JOIN
+  JOIN,
+  /**
+   * The live builds were published again with newer suppression lists. Release 0.4.0 cannot read
+   * this constant, so a {@link VersionStatus} has {@link #PUBLISH} in its place.
+   */
+  SUPPRESSION
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param latency null if no client reported a lookup around the swap
  * @param retryVersion the number under which the leader published the builds again, after it had to
  *     roll this version back or supersede it for a reason that does not lie in them
+ * @param isSuppression whether it repeats the live builds with a newer suppression list
  */
 public record VersionStatus(
     String table,
@@ -49,7 +50,9 @@ public record VersionStatus(
     List<SwapBlocker> blockers,
     @Nullable SwapStall stall,
     @Nullable SwapLatency latency,
-    @Nullable Long retryVersion) {
+    @Nullable Long retryVersion,
+    boolean isSuppression,
+    int suppressedKeyCount) {
   public VersionStatus {
     datasetBuilds = Objects.requireNonNullElse(datasetBuilds, Map.of()); // Absent in 0.1.0.
   }

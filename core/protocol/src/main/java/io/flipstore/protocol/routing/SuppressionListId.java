@@ -2,7 +2,6 @@ package io.flipstore.protocol.routing;
 
 import io.flipstore.protocol.wire.Fields;
 import io.netty.buffer.ByteBuf;
-import java.util.regex.Pattern;
 
 /**
  * Names one committed suppression list of a table.
@@ -12,14 +11,15 @@ import java.util.regex.Pattern;
  * @param digest the SHA-256 of the list's manifest, in hexadecimal; empty for {@link #NONE}
  */
 public record SuppressionListId(long sequence, int keyCount, String digest) {
-  private static final Pattern DIGEST = Pattern.compile("|[0-9a-f]{64}");
+  private static final int DIGIT_COUNT = 64;
 
   /** The list of a table in which no key was ever suppressed. */
   public static final SuppressionListId NONE = new SuppressionListId(0, 0, "");
 
   public SuppressionListId {
-    if (digest == null || !DIGEST.matcher(digest).matches()) {
-      throw new IllegalArgumentException("digest must have 64 lower-case hexadecimal digits");
+    if (!digest.isEmpty() && digest.length() != DIGIT_COUNT) {
+      throw new IllegalArgumentException(
+          "digest has " + digest.length() + " digits, expected " + DIGIT_COUNT);
     }
   }
 

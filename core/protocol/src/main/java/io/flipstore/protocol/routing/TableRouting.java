@@ -32,6 +32,14 @@ public record TableRouting(
   public static final TaggedField<Boolean> HAS_WAITING_RETRY =
       new TaggedField<>(3, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
 
+  /**
+   * The newest list. Servers load it at once, so that a rollback in a later outage of the bucket
+   * has it.
+   */
+  public static final TaggedField<SuppressionListId> SUPPRESSION_LIST =
+      new TaggedField<>(
+          40, SuppressionListId.NONE, SuppressionListId::writeId, SuppressionListId::readId);
+
   public TableRouting {
     activeVersions = SortedMaps.copyOf(activeVersions);
     versions = List.copyOf(versions);

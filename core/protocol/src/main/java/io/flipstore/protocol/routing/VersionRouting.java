@@ -22,6 +22,9 @@ public record VersionRouting(
    */
   public static final long UNPUBLISHED = -1;
 
+  /** Like {@link #UNPUBLISHED}, for a download whose version waits behind a suppression. */
+  public static final long RENUMBERED = -2;
+
   /**
    * The dataset that issued the version, for a restore; absent for a lone table's version. Clients
    * use {@link TableRouting#getDataset()}, which changes only at the end of a join.
@@ -40,6 +43,11 @@ public record VersionRouting(
   public static final TaggedField<Boolean> IS_URGENT =
       new TaggedField<>(17, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
 
+  /** The keys that are absent in this version, whatever its build has. */
+  public static final TaggedField<SuppressionListId> SUPPRESSION_LIST =
+      new TaggedField<>(
+          40, SuppressionListId.NONE, SuppressionListId::writeId, SuppressionListId::readId);
+
   public VersionRouting(
       long version,
       BuildId buildId,
@@ -54,7 +62,7 @@ public record VersionRouting(
   }
 
   public boolean isPublished() {
-    return version != UNPUBLISHED;
+    return version >= 0;
   }
 
   /**

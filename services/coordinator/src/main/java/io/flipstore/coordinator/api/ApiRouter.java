@@ -41,6 +41,7 @@ public final class ApiRouter {
         .addTo(router);
     new PublishRoutes(leader, audit).addTo(router);
     new AdminRoutes(leader, audit).addTo(router);
+    new SuppressionRoutes(leader, audit).addTo(router);
     new MemberRoutes(roles, gate, bucketAccess, audit).addTo(router);
   }
 

@@ -2,6 +2,7 @@ package io.flipstore.coordinator.api;
 
 import io.flipstore.coordinator.bucket.BucketPurger;
 import io.flipstore.coordinator.bucket.PublishService;
+import io.flipstore.coordinator.bucket.SuppressionService;
 import io.flipstore.coordinator.bucket.TableRecorder;
 import io.flipstore.coordinator.latency.SwapLatencyRecorder;
 import io.flipstore.coordinator.leader.LeaderLoop;
@@ -12,6 +13,7 @@ public record LeaderTerm(
     LeaderLoop loop,
     PublishService publishes,
     BucketPurger purger,
+    SuppressionService suppressions,
     TableRecorder recorder,
     SwapLatencyRecorder swapLatency,
     FleetTraffic traffic) {}

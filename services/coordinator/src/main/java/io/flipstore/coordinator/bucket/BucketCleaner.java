@@ -44,6 +44,7 @@ public final class BucketCleaner {
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final Set<String> busyTables = ConcurrentHashMap.newKeySet();
   private final LeaderLoop loop;
+  private final BlobStore store;
   private final BuildDeleter deleter;
   private final BuildRepository repository;
   private final BucketWitness witness;
@@ -51,6 +52,7 @@ public final class BucketCleaner {
   public BucketCleaner(
       LeaderLoop loop, BlobStore store, BucketWitness witness, BuildDeleter deleter) {
     this.loop = loop;
+    this.store = store;
     this.deleter = deleter;
     this.witness = witness;
     repository = new BuildRepository(store);
@@ -155,5 +157,6 @@ public final class BucketCleaner {
         build ->
             !build.isInProgress(now)
                 && (!build.hasManifest() || isOld.test(build) || deleter.isPurged(table, build)));
+    SuppressionCleaner.deleteUnusedFiles(loop, store, table, now);
   }
 }

@@ -18,9 +18,11 @@ import io.flipstore.objectstore.DropRecord;
 import io.flipstore.objectstore.EndpointMarkers;
 import io.flipstore.objectstore.FileFormatMarker;
 import io.flipstore.objectstore.RecordStore;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Snapshot;
@@ -172,6 +174,20 @@ public final class BucketWitness {
     for (var publish : StateRestorer.findUnrecordedPublishes(routing, tables).entrySet()) {
       if (!new EndpointMarkers(store).hasAcceptedLoss()) {
         throw BucketLossDetector.createRecordLossError(publish.getKey(), publish.getValue());
+      }
+    }
+  }
+
+  /** Fails unless the bucket has each table's suppression list, which cannot be rebuilt. */
+  public void checkSuppressionLists(ClusterState state) throws IOException {
+    for (TableRecord table : state.tables()) {
+      try {
+        new SuppressionStore(store, table.name()).readList(table.suppressionList().digest());
+      } catch (BlobNotFoundException | CorruptFileException e) {
+        throw new AdminException(
+            AdminException.Code.REJECTED,
+            "The suppression list of table %1$s is missing or damaged, so a restore would serve suppressed keys: %2$s. Copy the files in suppression/%1$s of a server's data directory to tables/%1$s/versions/suppression/files/ in the bucket"
+                .formatted(table.name(), e.getMessage()));
       }
     }
   }
@@ -386,7 +402,11 @@ public final class BucketWitness {
         stored.history(),
         records,
         Map.of(),
-        Set.of());
+        Set.of(),
+        readIfIntact(
+                () -> Optional.of(new SuppressionStore(store, table).readCurrentId()),
+                unreadableObjects)
+            .orElse(SuppressionListId.NONE));
   }
 
   private TableWitness addBuilds(

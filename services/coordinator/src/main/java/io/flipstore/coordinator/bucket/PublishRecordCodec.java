@@ -32,6 +32,9 @@ final class PublishRecordCodec {
   private static final String IS_CARRIED = "is_carried";
   private static final String IS_URGENT = "is_urgent";
 
+  /** Only for the record: a restore gives every new version the newest list. */
+  private static final String SUPPRESSION_LIST = "suppression_list";
+
   /** Followed by the name of another table in the same version. */
   private static final String BUILD_ID_PREFIX = "build_id.";
 
@@ -52,6 +55,9 @@ final class PublishRecordCodec {
     putIfNotNull(attributes, IS_FORCED, publication.isForced());
     putIfNotNull(attributes, IS_CARRIED, publication.isCarried());
     putIfNotNull(attributes, IS_URGENT, publication.isUrgent());
+    if (!publication.suppressionList().isNone()) {
+      attributes.put(SUPPRESSION_LIST, publication.suppressionList().digest());
+    }
     record
         .datasetBuilds()
         .forEach((table, buildId) -> attributes.put(BUILD_ID_PREFIX + table, buildId.toString()));

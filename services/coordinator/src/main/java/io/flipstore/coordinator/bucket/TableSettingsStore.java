@@ -10,6 +10,7 @@ import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.RecordStore;
 import io.flipstore.objectstore.RecordStore.StoredRecord;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.state.TableHistory;
@@ -96,6 +97,7 @@ final class TableSettingsStore {
   }
 
   void writeTable(CommitId commit, TableRecord table) throws IOException {
+    new SuppressionStore(store, table.name()).writeCommitRecord(table.suppressionList());
     TableSettings settings = TableSettings.fromRecord(table);
     getSnapshots(table.name())
         .writeSnapshot(commit, new TableSnapshot(settings, TableHistory.fromRecord(table)));

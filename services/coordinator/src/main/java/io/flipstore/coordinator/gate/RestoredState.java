@@ -65,6 +65,7 @@ record RestoredState(
     ClusterState state =
         StateRestorer.restoreState(
             routing, tables, fleet, System.currentTimeMillis(), warnings::add);
+    bucket.checkSuppressionLists(state);
     ControlRecord control = state.control().raiseFeatureLevel(bucket.readFeatureLevel());
     FeatureLevels.checkSupport(control.featureLevel().level());
     // Otherwise the start gate would wait for the servers that a forced restore did without.

@@ -99,6 +99,7 @@ class ConsoleRoutesTest {
         null,
         null,
         List.of(),
+        null,
         null);
   }
 }

@@ -189,7 +189,7 @@ final class Admission {
     return switch (version.getState()) {
       // A request that omits a table of the pending publish would discard that table's new build.
       case STAGING ->
-          !version.isRollback()
+          !version.isExpedited()
               && version.kind != VersionKind.JOIN
               && version.getTableVersions().stream()
                   .allMatch(pending ->

@@ -25,7 +25,7 @@ final class CacheWarmUp {
       cluster.events.addInfo("Zone %s is warming its caches for %s", zone.name, version);
     }
     return cluster.nowMillis - version.cacheWaitStartMillis
-            < (version.isRollback() ? MAX_ROLLBACK_WAIT_MILLIS : MAX_WAIT_MILLIS)
+            < (version.isExpedited() ? MAX_ROLLBACK_WAIT_MILLIS : MAX_WAIT_MILLIS)
         && cluster.nowMillis
             < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.downloadMarginMillis;
   }

@@ -44,6 +44,9 @@ public final class Dataset {
   /** When the servers were first known to hold {@link #lastFlipRevision}. */
   long flipAcknowledgedMillis = Timing.DISTANT_FUTURE;
 
+  /** The last tick in which a suppression kept a publish from being admitted or committed. */
+  long lastSuppressionMillis = Timing.DISTANT_PAST;
+
   private record VersionKey(@Nullable String dataset, long number, @Nullable String loneTable) {}
 
   private final boolean isLoneTable;
@@ -256,7 +259,10 @@ public final class Dataset {
     return tables.values().stream().mapToLong(Table::getHighestVersion).max().orElse(0);
   }
 
-  /** Adds a reserved version. Each publication has the dataset's next number. */
+  /**
+   * Adds a reserved version with the newest suppression lists. Each publication has the dataset's
+   * next number.
+   */
   DatasetVersion reserveVersion(List<Publication> publications) {
     tables
         .values()
@@ -266,6 +272,7 @@ public final class Dataset {
     List<VersionRecord> records =
         publications.stream()
             .sorted(Comparator.comparing(Publication::table))
+            .map(this::applyNewestList)
             .map(publication ->
                 new VersionRecord(
                     publication,
@@ -284,6 +291,11 @@ public final class Dataset {
     }
     tables.values().forEach(Table::trimHistory);
     return version;
+  }
+
+  private Publication applyNewestList(Publication publication) {
+    return publication.withSuppressionList(
+        requireNonNull(tables.get(publication.table())).getSuppressionList());
   }
 
   /** Stops serving one table. It stays a member, and the other tables keep their versions. */

@@ -41,6 +41,9 @@ public final class DatasetVersion {
   /** When a flip first waited for {@link CacheWarmUp}. */
   @Nullable Long cacheWaitStartMillis;
 
+  /** When this leader committed it, if it has. */
+  long commitMillis = Timing.DISTANT_PAST;
+
   /** The {@link SwapPhase} in which the last tick left the swap; null before the first. */
   @Nullable String phase;
 
@@ -157,6 +160,28 @@ public final class DatasetVersion {
     return kind == VersionKind.ROLLBACK || kind == VersionKind.AUTOMATIC_ROLLBACK;
   }
 
+  public boolean isRenumbered() {
+    return hasFlag(Flag.RENUMBERED);
+  }
+
+  public boolean isSuppression() {
+    return kind == VersionKind.SUPPRESSION;
+  }
+
+  /** Returns whether it replaces data that must not be read, and so has no canary check. */
+  boolean isExpedited() {
+    return isRollback() || isSuppression();
+  }
+
+  /** Returns whether both versions were made for the same request. */
+  boolean repeatsRequest(DatasetVersion other) {
+    return tableVersions.getFirst().repeatsRequest(other.tableVersions.getFirst());
+  }
+
+  boolean wasSupersededBeforeFlip() {
+    return outcome == SwapOutcome.SUPERSEDED && !wasActivated();
+  }
+
   /** Returns whether it was rolled back between its first flip and the end of its swap. */
   public boolean isCancelled() {
     return outcome == SwapOutcome.ROLLED_BACK && wasActivated() && !isRollback();
@@ -166,7 +191,9 @@ public final class DatasetVersion {
     return outcome == SwapOutcome.ROLLED_BACK && !wasActivated();
   }
 
-  /** Returns whether it is reserved to repeat a saved version that a rollback cancelled. */
+  /**
+   * Returns whether it is reserved to repeat a version that a rollback or suppression cancelled.
+   */
   boolean isWaitingRetry() {
     Version first = tableVersions.getFirst();
     return state == VersionState.RESERVED
@@ -174,8 +201,8 @@ public final class DatasetVersion {
             .anyMatch(earlier -> first.equals(earlier.findRetry()));
   }
 
-  /** Returns the automatic rollback that kept the builds of this superseded version in service. */
-  public @Nullable DatasetVersion findRestoringRollback() {
+  /** Returns the automatic rollback or suppression that kept these superseded builds in service. */
+  public @Nullable DatasetVersion findContinuingVersion() {
     if (outcome != SwapOutcome.SUPERSEDED || !wasActivated()) {
       return null;
     }
@@ -183,7 +210,8 @@ public final class DatasetVersion {
         .filter(later -> later.number > number && later.wasActivated() && !later.isCancelled())
         .findFirst()
         .filter(later ->
-            later.kind == VersionKind.AUTOMATIC_ROLLBACK && later.getBuilds().equals(getBuilds()))
+            (later.kind == VersionKind.AUTOMATIC_ROLLBACK || later.isSuppression())
+                && later.getBuilds().equals(getBuilds()))
         .orElse(null);
   }
 

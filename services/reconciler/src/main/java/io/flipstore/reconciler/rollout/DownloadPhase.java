@@ -51,18 +51,14 @@ public final class DownloadPhase {
     // A rollback answers an incident, so it does not wait for second copies in a zone.
     boolean mayWaitForCopies =
         !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
-    if (mayWaitForCopies
-        && (isFlipPremature(version)
-            || getGatingZones()
-                .anyMatch(zone ->
-                    Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing)))) {
+    if (mayWaitForCopies && (isFlipPremature(version) || isAwaitingCopies(version))) {
       return;
     }
     List<Zone> coveredZones =
         getGatingZones().filter(zone -> rollout.isCovered(version, zone)).toList();
     boolean isLate = remainingMillis <= cluster.timing.rollbackMarginMillis;
     if (!coveredZones.isEmpty()
-        && ((version.isRollback() && (coveredZones.size() >= MIN_ROLLBACK_ZONE_COUNT || isLate))
+        && ((version.isExpedited() && (coveredZones.size() >= MIN_ROLLBACK_ZONE_COUNT || isLate))
             || getGatingZones()
                 // Admission did not plan for a later zone, so it is no reason for a rollback.
                 .filter(zone -> !isLate || !version.hasJoinedSinceCommit(zone))
@@ -129,9 +125,17 @@ public final class DownloadPhase {
                     || previous.isAwaitingClients()
                 : Rollout.isObserving(cluster, previous)))
         || (successor != null
+            && !version.isSuppression()
             && successor.getTableVersions().stream()
                 .flatMap(table -> cluster.getPlacement(table).getAllocations().stream())
                 .anyMatch(allocation -> RetainedFiles.isOvercommitted(allocation.server)));
+  }
+
+  private boolean isAwaitingCopies(DatasetVersion version) {
+    return !version.isSuppression()
+        && getGatingZones()
+            .anyMatch(zone ->
+                Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing));
   }
 
   private void flipFirstZones(DatasetVersion version, Collection<Zone> zones) {

@@ -36,6 +36,12 @@ public final class Expiry {
     latestMillis = Math.min(latestMillis, expiryMillis);
   }
 
+  /** Undoes {@link #limitTo} for a version that turned out to have no successor. */
+  void removeLimit() {
+    safeMillis = Timing.DISTANT_FUTURE;
+    latestMillis = Timing.DISTANT_FUTURE;
+  }
+
   /** Records that an earlier leader committed a newer publish. */
   void markInherited(long latestPossibleMillis) {
     isInherited = true;

@@ -140,6 +140,9 @@ final class PublishChecks {
             : dataset.getPlacedVersions().getLast().number;
     if (ifVersion != null) {
       return ifVersion == newestVersion
+              || (dataset != null
+                  && newestVersion > 0
+                  && VersionOrigins.hasSameOrigin(ifVersion, dataset.getPlacedVersions().getLast()))
           ? null
           : "--if-version is %d, but the newest version is %d".formatted(ifVersion, newestVersion);
     }

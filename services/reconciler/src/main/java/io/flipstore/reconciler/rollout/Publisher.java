@@ -28,7 +28,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -121,8 +120,7 @@ public final class Publisher {
     Version first = versions.getFirst();
     // A command that is run again has a new default key, and the condition of its first run.
     boolean isRerun =
-        Objects.equals(request.ifVersion(), findPrecedingNumber(first.datasetVersion))
-            && first.datasetVersion.kind == VersionKind.PUBLISH;
+        isConditionOf(request.ifVersion(), VersionOrigins.findOrigin(first.datasetVersion));
     String rejection =
         PublishChecks.findRejection(
             cluster, isRerun ? request.withIfVersion(first.number) : request, builds);
@@ -135,16 +133,18 @@ public final class Publisher {
     return describeVersion(first);
   }
 
-  /** Returns the last version that was published before {@code version} and not dropped, or 0. */
-  private static long findPrecedingNumber(DatasetVersion version) {
-    return version.getDataset().getVersions().stream()
-        .filter(older ->
-            older.number < version.number
-                && older.wasPublished()
-                && !older.getTableVersions().isEmpty())
-        .mapToLong(older -> older.number)
-        .max()
-        .orElse(0);
+  /** Returns whether {@code ifVersion} names the last undropped version before that publish. */
+  private static boolean isConditionOf(@Nullable Long ifVersion, DatasetVersion version) {
+    return ifVersion != null
+        && version.kind == VersionKind.PUBLISH
+        && version.getDataset().getVersions().stream()
+            .filter(older ->
+                older.number < version.number
+                    && older.wasPublished()
+                    && !older.getTableVersions().isEmpty())
+            .reduce((_, later) -> later)
+            .map(preceding -> VersionOrigins.hasSameOrigin(ifVersion, preceding))
+            .orElse(ifVersion == 0);
   }
 
   /** Throws unless each table of the request is in its dataset, or is a new lone table. */

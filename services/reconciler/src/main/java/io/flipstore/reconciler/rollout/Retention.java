@@ -64,6 +64,7 @@ public final class Retention {
     TablePolicy policy = table.getPolicy();
     table.getVersions().reversed().stream()
         .filter(version -> !version.hasFlag(Flag.PURGED) && !version.hasFlag(Flag.BUILD_DELETED))
+        .filter(version -> !version.datasetVersion.isSuppression())
         .filter(version ->
             cluster.clock.getEpochMillis() - version.publication.requestedAtMillis()
                 < policy.retainedBuildAgeMillis())

@@ -39,6 +39,7 @@ public final class Retirement {
       if (version.number < newest.number
           && cluster.fleet.getZones().stream().noneMatch(version::isActiveIn)
           && (!isAwaitingZoneMajority
+              || newest.isSuppression()
               || cluster.nowMillis >= version.expiry.getEstimatedMillis())) {
         version.finishSwap(
             SwapOutcome.SUPERSEDED,
@@ -51,7 +52,7 @@ public final class Retirement {
     }
     if (newest.isPending()
         && dataset.getVersionsInState(VersionState.ACTIVE).size() == 1
-        && !(isAwaitingZoneMajority && mayServeDroppedVersion(dataset))
+        && !(isAwaitingZoneMajority && (newest.isSuppression() || mayServeDroppedVersion(dataset)))
         && (newest.isRollback() || isFlipWitnessed(newest))) {
       newest.finishSwap(
           SwapOutcome.LIVE,
@@ -156,7 +157,9 @@ public final class Retirement {
             dataset.getTables().stream()
                 .anyMatch(table ->
                     !table.isDropped()
-                        && table.mayServeDroppedVersion(server, cluster.nowMillis, maxLeaseMillis));
+                        && table
+                            .getLastDrop()
+                            .isPending(server, cluster.nowMillis, maxLeaseMillis));
     return ServerQuorum.hasZoneMajority(
         Announcements.listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
   }

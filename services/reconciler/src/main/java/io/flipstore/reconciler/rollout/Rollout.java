@@ -22,6 +22,9 @@ public final class Rollout {
   /** The heartbeat intervals that an unreachable zone gets to report a rollback's version. */
   private static final int ROLLBACK_HEARTBEAT_COUNT = 3;
 
+  /** How long a suppression waits for more than one copy in a zone. */
+  private static final long MAX_LIST_WAIT_MILLIS = 4_000;
+
   private final Cluster cluster;
   private final Rollbacks rollbacks;
 
@@ -69,11 +72,11 @@ public final class Rollout {
         // Its clients read from the active zones, so it follows them whatever it covers.
         if (!version.hasFlag(Flag.ABANDONED)
             && (gatingZones.stream().allMatch(version::isActiveIn)
-                || (isRollbackDue && hasAbandonedBuild(current, version)))) {
+                || (isRollbackDue && hasWithdrawnData(current, version)))) {
           flipZone(version, zone);
         }
-      } else if (isRollbackDue && !zone.isReachable && hasAbandonedBuild(current, version)) {
-        // The zone's clients would otherwise read the abandoned build, also from other zones.
+      } else if (isRollbackDue && !zone.isReachable && hasWithdrawnData(current, version)) {
+        // The zone's clients would otherwise read the withdrawn data, also from other zones.
         cluster.events.addWarning(
             "Zone %s is unreachable, so its clients now read %s from other zones",
             zone.name, version);
@@ -170,7 +173,7 @@ public final class Rollout {
 
   private static boolean isObserving(Cluster cluster, DatasetVersion version, long marginMillis) {
     if (cluster.nowMillis - version.getDataset().lastFlipMillis < cluster.getRoundTripMillis()) {
-      return !version.isRollback();
+      return !version.isExpedited();
     }
     return version.getTableVersions().stream().anyMatch(table -> isSoaking(cluster, table))
         && cluster.nowMillis < LeaseIssuer.estimateSwapExpiryMillis(version) - marginMillis;
@@ -196,7 +199,15 @@ public final class Rollout {
   }
 
   boolean isCovered(DatasetVersion version, Zone zone) {
-    return Coverage.streamTables(cluster, version, zone).allMatch(Coverage::isComplete);
+    return Coverage.streamTables(cluster, version, zone).allMatch(Coverage::isComplete)
+        && !isAwaitingList(version, zone);
+  }
+
+  /** One copy would have to carry the zone's load until the other servers have the list. */
+  private boolean isAwaitingList(DatasetVersion version, Zone zone) {
+    return version.isSuppression()
+        && cluster.nowMillis - version.commitMillis < MAX_LIST_WAIT_MILLIS
+        && Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing);
   }
 
   /** Returns whether servers of {@code zone} may be answering from one of {@code versions}. */
@@ -212,10 +223,11 @@ public final class Rollout {
     return cluster.nowMillis >= version.expiry.getEstimatedMillis() - marginMillis;
   }
 
-  private static boolean hasAbandonedBuild(List<Version> current, DatasetVersion next) {
-    return current.stream()
-        .anyMatch(active ->
-            active.hasFlag(Flag.ABANDONED) && !next.getBuildIds().contains(active.buildId));
+  private static boolean hasWithdrawnData(List<Version> current, DatasetVersion next) {
+    return next.isSuppression()
+        || current.stream()
+            .anyMatch(active ->
+                active.hasFlag(Flag.ABANDONED) && !next.getBuildIds().contains(active.buildId));
   }
 
   private static boolean isSoaking(Cluster cluster, Version version) {
@@ -239,6 +251,9 @@ public final class Rollout {
         || version.isRollback()
         || (successor != null && successor.isRollback())) {
       return;
+    }
+    if (successor != null && successor.isSuppression()) {
+      successor = version.getDataset().findNewest(VersionState.RESERVED);
     }
     List<Version> predecessors = version.getDataset().getPredecessors(version);
     if (predecessors.stream().anyMatch(previous -> previous.hasFlag(Flag.ABANDONED))) {

@@ -7,9 +7,9 @@ import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.reconciler.AppliedRequests;
-import io.flipstore.reconciler.Timing;
-import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.Withdrawal;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.HistoryGap;
 import io.flipstore.reconciler.state.StagedBuildRecord;
@@ -20,12 +20,17 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table: its version history and the version that each zone has active. */
 public final class Table {
   private static final int MAX_HISTORY_LENGTH = 250;
+
+  /** Versions that only suppressions have made have their own limit. */
+  private static final int MAX_SUPPRESSION_HISTORY_LENGTH = 32;
+
   private static final int MAX_REQUESTED_BUILD_COUNT = 64;
 
   public final String name;
@@ -44,8 +49,8 @@ public final class Table {
   private List<BuildId> requestedBuildIds;
   private @Nullable StagedBuildRecord stagedBuild;
   private @Nullable PublishRejection lastRejection;
-  private long dropMillis = Timing.DISTANT_PAST;
-  private long dropRevision;
+  private SuppressionListId suppressionList;
+  private Withdrawal lastDrop = Withdrawal.NONE;
   private @Nullable TableRecord cachedRecord;
   private @Nullable List<Version> cachedPlacedVersions;
 
@@ -64,6 +69,7 @@ public final class Table {
     stagedBuild = record.stagedBuild();
     hasDiscardedStagedBuild = record.hasDiscardedStagedBuild();
     lastRejection = record.lastRejection();
+    suppressionList = record.suppressionList();
     activeVersions = new TreeMap<>(record.activeVersions());
   }
 
@@ -237,8 +243,16 @@ public final class Table {
   }
 
   void trimHistory() {
-    for (Version version : getVersions()) {
-      if (versions.size() > MAX_HISTORY_LENGTH) {
+    Map<Boolean, List<Version>> versionsByKind =
+        getVersions().stream().collect(Collectors.partitioningBy(Version::isSuppressionStep));
+    trimVersions(versionsByKind.getOrDefault(true, List.of()), MAX_SUPPRESSION_HISTORY_LENGTH);
+    trimVersions(versionsByKind.getOrDefault(false, List.of()), MAX_HISTORY_LENGTH);
+  }
+
+  private void trimVersions(List<Version> candidates, int maxCount) {
+    int targetSize = versions.size() - candidates.size() + maxCount;
+    for (Version version : candidates) {
+      if (versions.size() > targetSize) {
         version.datasetVersion.deleteIfObsolete();
       }
     }
@@ -353,22 +367,20 @@ public final class Table {
 
   /** Notes the first routing revision of this term that lacks the dropped versions. */
   public void recordDropRevision(long nowMillis, long revision) {
-    dropMillis = nowMillis;
-    dropRevision = revision;
+    lastDrop = new Withdrawal(revision, nowMillis);
   }
 
-  /**
-   * Returns whether {@code server} may lack the last drop while it holds a lease from before it.
-   */
-  public boolean mayServeDroppedVersion(Server server, long nowMillis, long maxLeaseMillis) {
-    return mayServeDroppedVersion(
-        server.getAcknowledgedRevision(), server.lastHeartbeatMillis, nowMillis, maxLeaseMillis);
+  public Withdrawal getLastDrop() {
+    return lastDrop;
   }
 
-  public boolean mayServeDroppedVersion(
-      long routingRevision, long heartbeatMillis, long nowMillis, long maxLeaseMillis) {
-    return routingRevision < dropRevision
-        && nowMillis - Math.min(heartbeatMillis, dropMillis) <= maxLeaseMillis;
+  public SuppressionListId getSuppressionList() {
+    return suppressionList;
+  }
+
+  void setSuppressionList(SuppressionListId list) {
+    suppressionList = list;
+    markChanged();
   }
 
   /** Adopts the bucket's record of a drop, which state format 1 forgot at the next publish. */
@@ -407,7 +419,8 @@ public final class Table {
               lastRejection,
               historyGaps,
               appliedRequests.getRequestIds(),
-              requestedBuildIds);
+              requestedBuildIds,
+              suppressionList);
     }
     return cachedRecord;
   }

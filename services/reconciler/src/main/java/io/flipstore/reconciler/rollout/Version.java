@@ -122,6 +122,10 @@ public final class Version {
     return aliasKeys.size() < MAX_ALIAS_KEY_COUNT;
   }
 
+  List<String> getAliasKeys() {
+    return aliasKeys;
+  }
+
   void addAliasKey(String key) {
     aliasKeys = Stream.concat(aliasKeys.stream(), Stream.of(key)).toList();
     table.markChanged();
@@ -129,17 +133,39 @@ public final class Version {
 
   /** Returns the version under which the leader published this one again after cancelling it. */
   public @Nullable Version findRetry() {
-    if (!datasetVersion.wasRolledBackBeforeFlip()) {
+    boolean wasRolledBack = datasetVersion.wasRolledBackBeforeFlip();
+    if (!wasRolledBack && !datasetVersion.wasSupersededBeforeFlip()) {
       return null;
     }
     return table.getVersions().stream()
         .filter(later ->
             later.number > number
-                && later.buildId.equals(buildId)
-                && later.publication.kind() == publication.kind()
-                && later.publication.requestedAtMillis() == publication.requestedAtMillis())
+                && later.repeatsRequest(this)
+                && (wasRolledBack || later.hasFlag(Flag.RENUMBERED)))
         .findFirst()
         .orElse(null);
+  }
+
+  boolean repeatsRequest(Version other) {
+    return buildId.equals(other.buildId)
+        && publication.kind() == other.publication.kind()
+        && publication.requestedAtMillis() == other.publication.requestedAtMillis();
+  }
+
+  /** Returns whether it is a suppression, or neither the first nor the last number of a publish. */
+  boolean isSuppressionStep() {
+    return datasetVersion.isSuppression()
+        || (hasFlag(Flag.RENUMBERED)
+            && datasetVersion.wasSupersededBeforeFlip()
+            && findRetry() != null);
+  }
+
+  /** Returns whether servers go on downloading its build, although its number is only reserved. */
+  public boolean isAwaitingRenumbering() {
+    return getState() == VersionState.RESERVED
+        && hasFlag(Flag.RENUMBERED)
+        && table.getPlacedVersions().stream()
+            .noneMatch(other -> other.isServed() && other.buildId.equals(buildId));
   }
 
   public void setLatency(SwapLatency newLatency) {

@@ -48,13 +48,30 @@ public final class VersionLedger {
                 .toList());
     if (retried != null) {
       // It is reserved before the commit below would delete the placements of its builds.
-      dataset.reserveVersion(
-          retried.getTableVersions().stream()
-              .map(source -> source.publication.withVersion(number + 1))
-              .toList());
+      reserveRetry(retried, version.isSuppression());
     }
-    commitVersion(version, SwapOutcome.ROLLED_BACK, reason);
+    commitVersion(
+        version,
+        version.isSuppression() ? SwapOutcome.SUPERSEDED : SwapOutcome.ROLLED_BACK,
+        reason);
     return version;
+  }
+
+  /** Reserves the dataset's next number for the same request as that of {@code retried}. */
+  void reserveRetry(DatasetVersion retried, boolean isRenumbering) {
+    Dataset dataset = retried.getDataset();
+    long number = cluster.getNextVersionNumber(dataset);
+    DatasetVersion retry =
+        dataset.reserveVersion(
+            retried.getTableVersions().stream()
+                .map(source -> source.publication.withVersion(number))
+                .toList());
+    if (isRenumbering) {
+      retry.addFlag(Flag.RENUMBERED);
+      for (Version source : retried.getTableVersions()) {
+        source.getAliasKeys().forEach(source.table.getVersion(number)::addAliasKey);
+      }
+    }
   }
 
   /**
@@ -92,6 +109,7 @@ public final class VersionLedger {
     }
 
     version.initialDeadlineMillis = expiryMillis;
+    version.commitMillis = cluster.nowMillis;
     version.markPublished(epochMillis, cluster.fleet.getActiveZones());
     cluster.updatePlacementRoles();
     version
@@ -128,13 +146,13 @@ public final class VersionLedger {
     }
   }
 
-  /** A retry is reserved together with a rollback, which its commit must not cancel. */
+  /** A retry is reserved with a rollback or a suppression, which its commit must not cancel. */
   private boolean isWaitingForRollback(DatasetVersion reserved) {
     return reserved.getDataset().getPlacedVersions().stream()
         .anyMatch(older ->
             older.isServed()
                 && older.isPending()
-                && older.isRollback()
+                && older.isExpedited()
                 && !Rollout.waitsOnlyForUnreachableZones(cluster, older));
   }
 

@@ -1,6 +1,9 @@
 package io.flipstore.reconciler.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.protocol.routing.SuppressionListId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,24 +32,68 @@ public record Publication(
     boolean isCarried,
     @Nullable Long stagedAtMillis,
     @Nullable Long earlierDataTimeMillis,
-    boolean isUrgent) {
+    boolean isUrgent,
+    SuppressionListId suppressionList) {
+
+  public Publication {
+    suppressionList =
+        requireNonNullElse(suppressionList, SuppressionListId.NONE); // 0.4.0 omits it.
+  }
+
+  /** Creates the facts of a version without suppressed keys. */
+  public Publication(
+      String table,
+      long version,
+      BuildSummary build,
+      VersionKind kind,
+      String idempotencyKey,
+      boolean isForced,
+      @Nullable Long dataTimeMillis,
+      long requestedAtMillis,
+      @Nullable String dataset,
+      boolean isCarried,
+      @Nullable Long stagedAtMillis,
+      @Nullable Long earlierDataTimeMillis,
+      boolean isUrgent) {
+    this(
+        table,
+        version,
+        build,
+        kind,
+        idempotencyKey,
+        isForced,
+        dataTimeMillis,
+        requestedAtMillis,
+        dataset,
+        isCarried,
+        stagedAtMillis,
+        earlierDataTimeMillis,
+        isUrgent,
+        SuppressionListId.NONE);
+  }
+
+  public Publication withSuppressionList(SuppressionListId list) {
+    return createCopy(version, build, idempotencyKey, list);
+  }
+
   /** Returns these facts with the columns of {@code complete}, which describes the same build. */
   public Publication withColumnsOf(BuildSummary complete) {
     return withBuild(build.withColumnsOf(complete));
   }
 
   public Publication withBuild(BuildSummary newBuild) {
-    return createCopy(newBuild, idempotencyKey);
+    return createCopy(version, newBuild, idempotencyKey, suppressionList);
   }
 
   public Publication withIdempotencyKey(String newIdempotencyKey) {
-    return createCopy(build, newIdempotencyKey);
+    return createCopy(version, build, newIdempotencyKey, suppressionList);
   }
 
-  private Publication createCopy(BuildSummary newBuild, String newIdempotencyKey) {
+  private Publication createCopy(
+      long newVersion, BuildSummary newBuild, String newIdempotencyKey, SuppressionListId list) {
     return new Publication(
         table,
-        version,
+        newVersion,
         newBuild,
         kind,
         newIdempotencyKey,
@@ -57,7 +104,8 @@ public record Publication(
         isCarried,
         stagedAtMillis,
         earlierDataTimeMillis,
-        isUrgent);
+        isUrgent,
+        list);
   }
 
   /** Returns the facts of a later version with the same build and data time. */
@@ -77,27 +125,15 @@ public record Publication(
         dataTimeMillis,
         newRequestedAtMillis,
         newDataset,
-        newKind == VersionKind.PUBLISH,
+        newKind == VersionKind.PUBLISH || newKind == VersionKind.SUPPRESSION,
         null,
         earlierDataTimeMillis,
-        false);
+        false,
+        suppressionList);
   }
 
   /** Returns the facts of the same request under a later number. */
   public Publication withVersion(long newVersion) {
-    return new Publication(
-        table,
-        newVersion,
-        build,
-        kind,
-        idempotencyKey,
-        isForced,
-        dataTimeMillis,
-        requestedAtMillis,
-        dataset,
-        isCarried,
-        stagedAtMillis,
-        earlierDataTimeMillis,
-        isUrgent);
+    return createCopy(newVersion, build, idempotencyKey, suppressionList);
   }
 }

@@ -1,6 +1,7 @@
 package io.flipstore.reconciler.state;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.SuppressionListId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,13 +18,15 @@ public record TableHistory(
     @Nullable StagedBuildRecord stagedBuild,
     boolean hasDiscardedStagedBuild,
     List<String> appliedRequestIds,
-    List<BuildId> requestedBuildIds) {
+    List<BuildId> requestedBuildIds,
+    SuppressionListId suppressionList) {
   private static final int MAX_REASON_LENGTH = 600;
 
   public TableHistory {
     versions = List.copyOf(versions);
     appliedRequestIds = Objects.requireNonNullElse(appliedRequestIds, List.of());
     requestedBuildIds = Objects.requireNonNullElse(requestedBuildIds, List.of());
+    suppressionList = Objects.requireNonNullElse(suppressionList, SuppressionListId.NONE);
   }
 
   public static TableHistory fromRecord(TableRecord table) {
@@ -39,7 +42,8 @@ public record TableHistory(
                 staged.replacedBuildId()),
         table.hasDiscardedStagedBuild(),
         table.appliedRequestIds(),
-        table.requestedBuildIds());
+        table.requestedBuildIds(),
+        table.suppressionList());
   }
 
   static String truncateReason(String reason) {

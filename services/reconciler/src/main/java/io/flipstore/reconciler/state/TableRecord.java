@@ -8,6 +8,7 @@ import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.SuppressionListId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyGaps those whose version numbers the next version skips
  * @param appliedRequestIds the latest commands on this table that took effect, oldest first
  * @param requestedBuildIds the latest builds that a publish has named, by their first request
+ * @param suppressionList the newest list, which every later version gets
  */
 public record TableRecord(
     String name,
@@ -42,7 +44,8 @@ public record TableRecord(
     @Nullable PublishRejection lastRejection,
     List<HistoryGap> historyGaps,
     List<String> appliedRequestIds,
-    List<BuildId> requestedBuildIds) {
+    List<BuildId> requestedBuildIds,
+    SuppressionListId suppressionList) {
   /**
    * The reason of a {@code lastRejection} that stands for a publish without a decision. It is
    * replaced once the publish commits or is refused.
@@ -64,6 +67,7 @@ public record TableRecord(
     historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.
     appliedRequestIds = requireNonNullElse(appliedRequestIds, List.of());
     requestedBuildIds = requireNonNullElse(requestedBuildIds, List.of());
+    suppressionList = requireNonNullElse(suppressionList, SuppressionListId.NONE);
   }
 
   /** Creates the record of a lone table without a staged build. */
@@ -90,7 +94,8 @@ public record TableRecord(
         null,
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        SuppressionListId.NONE);
   }
 
   public TableRecord withoutRequestIds() {
@@ -109,7 +114,8 @@ public record TableRecord(
         lastRejection,
         historyGaps,
         List.of(),
-        requestedBuildIds);
+        requestedBuildIds,
+        suppressionList);
   }
 
   /** Returns the last publish that named this table, if it failed and its build is not served. */

@@ -95,11 +95,13 @@ public record VersionRecord(
     /** Its build must be deleted everywhere and can never be published again. */
     PURGED,
     /** Each partition of each table has been verified by some server. */
-    FULLY_STAGED;
+    FULLY_STAGED,
+    /** It repeats a downloading version that had an older suppression list. */
+    RENUMBERED;
 
     /** Returns whether the flag applies to all tables of a dataset's version. */
     public boolean isShared() {
-      return this == ABANDONED || this == FULLY_STAGED;
+      return this == ABANDONED || this == FULLY_STAGED || this == RENUMBERED;
     }
   }
 }

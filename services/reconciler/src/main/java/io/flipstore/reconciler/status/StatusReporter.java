@@ -29,6 +29,7 @@ import io.flipstore.reconciler.membership.ZoneLifecycle;
 import io.flipstore.reconciler.rollout.Coverage;
 import io.flipstore.reconciler.rollout.DatasetVersion;
 import io.flipstore.reconciler.rollout.Retention;
+import io.flipstore.reconciler.rollout.Suppressions;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.BuildSummary;
@@ -50,9 +51,15 @@ public final class StatusReporter {
   private final Retention retention;
   private final ZoneLifecycle zones;
   private final StallDetector stalls;
+  private final Suppressions suppressions;
 
   public StatusReporter(
-      Cluster cluster, SwapProgress progress, Retention retention, ZoneLifecycle zones) {
+      Cluster cluster,
+      SwapProgress progress,
+      Retention retention,
+      ZoneLifecycle zones,
+      Suppressions suppressions) {
+    this.suppressions = suppressions;
     this.zones = zones;
     this.cluster = cluster;
     this.progress = progress;
@@ -112,7 +119,10 @@ public final class StatusReporter {
         progress.findStagedBuildStatus(table),
         table.findLastRejection(),
         retention.getPurgePendingServerIds(table),
-        findSwapFailure(table));
+        findSwapFailure(table),
+        table.getSuppressionList().isNone()
+            ? null
+            : suppressions.getStatus(table, table.getSuppressionList().sequence()));
   }
 
   public VersionStatus getVersionStatus(Version version) {
@@ -121,7 +131,7 @@ public final class StatusReporter {
     boolean isPending = version.isPending();
     Version retried = version.findRetry();
     DatasetVersion retry =
-        retried != null ? retried.datasetVersion : version.datasetVersion.findRestoringRollback();
+        retried != null ? retried.datasetVersion : version.datasetVersion.findContinuingVersion();
     if (retry == null) {
       retry = version.datasetVersion.findResumedVersion();
     }
@@ -138,7 +148,7 @@ public final class StatusReporter {
         version.buildId,
         version.publication.dataset(),
         version.publication.dataset() == null ? Map.of() : version.datasetVersion.getBuilds(),
-        version.publication.kind(),
+        version.datasetVersion.isSuppression() ? VersionKind.PUBLISH : version.publication.kind(),
         record.stage(),
         record.outcome(),
         isPending ? version.datasetVersion.getPhase() : null,
@@ -160,7 +170,9 @@ public final class StatusReporter {
         blockers,
         stall,
         record.latency(),
-        retry == null ? null : retry.number);
+        retry == null ? null : retry.number,
+        version.datasetVersion.isSuppression(),
+        version.publication.suppressionList().keyCount());
   }
 
   public ServerStatus getServerStatus(Server server) {
@@ -221,6 +233,13 @@ public final class StatusReporter {
       return "build " + rejection.buildId() + " was rejected: " + rejection.reason();
     }
     Version newest = table.findVersion(table.getHighestVersion());
+    if (newest != null && newest.datasetVersion.isSuppression()) {
+      newest =
+          table.getVersions().reversed().stream()
+              .filter(version -> !version.datasetVersion.isSuppression())
+              .findFirst()
+              .orElse(null);
+    }
     if (newest == null || newest.isDropped()) {
       return null;
     }

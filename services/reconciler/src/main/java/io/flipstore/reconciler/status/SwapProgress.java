@@ -149,7 +149,9 @@ public final class SwapProgress {
   /** {@code blockers} is the result of {@link #getBlockers}. */
   public String describeWait(DatasetVersion version, List<SwapBlocker> blockers) {
     if (version.getState() == VersionState.RESERVED) {
-      return "writing the publish record to the blob store";
+      return version.isRenumbered()
+          ? "it follows a suppression, and its download continues"
+          : "writing the publish record to the blob store";
     }
     Predicate<Server> isStale = server -> !server.isLive() || server.getRecord().hasPredecessor();
     if (version.isAwaitingAcknowledgements()

@@ -1,6 +1,7 @@
 package io.flipstore.server.cluster;
 
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
+import io.flipstore.format.suppression.SuppressionList;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.VersionPhase;
@@ -13,6 +14,7 @@ import io.flipstore.server.storage.Inventory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +44,8 @@ public final class ServingState {
   private final LookupServer lookupServer;
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile Inventory inventory = Inventory.EMPTY;
+  private volatile Map<String, LoadedLists> listsByTable = Map.of();
+  private volatile Runnable routingListener = () -> {};
 
   /** {@code clientRouting} is the log that {@code lookupServer} relays to clients. */
   public ServingState(
@@ -64,7 +68,29 @@ public final class ServingState {
   }
 
   public synchronized void setInventory(Inventory next) {
-    installCatalog(view, next);
+    installCatalog(view, next, listsByTable);
+  }
+
+  /** Sets what is called after a new routing has been installed. It must not block. */
+  public void setRoutingListener(Runnable listener) {
+    routingListener = listener;
+  }
+
+  public LoadedLists getSuppressionLists(String table) {
+    return listsByTable.getOrDefault(table, LoadedLists.EMPTY);
+  }
+
+  public synchronized void setSuppressionLists(String table, LoadedLists lists) {
+    Map<String, LoadedLists> next = new HashMap<>(listsByTable);
+    next.put(table, lists);
+    installCatalog(view, inventory, next);
+  }
+
+  /**
+   * Returns whether the server has the version's suppression list, without which it is not ready.
+   */
+  public boolean hasSuppressionList(ServerAssignment.AssignedVersion version) {
+    return getSuppressionLists(version.build().table()).findList(version.routing()) != null;
   }
 
   public synchronized void applyResponse(HeartbeatResponse response, long sentNanos)
@@ -110,7 +136,8 @@ public final class ServingState {
   }
 
   public boolean isReady(long nowNanos) {
-    return readiness.isReady(view, nowNanos);
+    return readiness.isReady(view, nowNanos)
+        && view.assignment().getActiveVersions().stream().allMatch(this::hasSuppressionList);
   }
 
   private ServerAssignment applyRouting(List<byte[]> updates, long nowNanos) throws IOException {
@@ -118,10 +145,11 @@ public final class ServingState {
   }
 
   private void installView(ClusterView next, List<byte[]> routingUpdates) {
-    installCatalog(next, inventory);
+    installCatalog(next, inventory, listsByTable);
     Routing routing = next.assignment().getRouting();
     if (routing.revision() > clientRouting.getRouting().revision()) {
       clientRouting.publish(routing, routingUpdates);
+      routingListener.run();
     }
     long confirmedAtNanos =
         Objects.requireNonNullElse(
@@ -140,7 +168,8 @@ public final class ServingState {
             next.leases().getOverrideExpiryNanos()));
   }
 
-  private void installCatalog(ClusterView nextView, Inventory nextInventory) {
+  private void installCatalog(
+      ClusterView nextView, Inventory nextInventory, Map<String, LoadedLists> nextLists) {
     List<ServedVersion> catalog = new ArrayList<>();
     for (ServerAssignment.AssignedVersion version : nextView.assignment().getVersions()) {
       if (!version.routing().isPublished()) {
@@ -148,6 +177,7 @@ public final class ServingState {
       }
       String table = version.build().table();
       VersionRouting routing = version.routing();
+      SuppressionList list = nextLists.getOrDefault(table, LoadedLists.EMPTY).findList(routing);
       catalog.add(
           new ServedVersion(
               table,
@@ -155,18 +185,20 @@ public final class ServingState {
               routing.buildId(),
               routing.hashSeed(),
               routing.partitionCount(),
-              version.isRetained()
+              version.isRetained() || list == null
                   ? Map.of()
                   : nextInventory.getPartitions(version.build(), routing),
               nextView.leases().getExpiryNanos(table, routing.version()),
               version.isRetained()
                   ? nextView.assignment().findActivatedSuccessor(version)
                   : nextView.leases().getSuccessorVersion(table, routing.version()),
-              version.isRetained()));
+              version.isRetained(),
+              Objects.requireNonNullElse(list, SuppressionList.EMPTY)));
     }
     lookupServer.setCatalog(catalog);
     view = nextView;
     inventory = nextInventory;
+    listsByTable = nextLists;
     readiness.updateProgress(nextView.assignment(), nextInventory, BootClock.readNanos());
   }
 }

@@ -70,7 +70,7 @@ public final class HeartbeatFactory {
         lookupServer.getTrafficAccounts().drainReport(nowNanos));
   }
 
-  private static List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {
+  private List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {
     List<BuildReport> reports = new ArrayList<>();
     inventory
         .builds()
@@ -83,7 +83,13 @@ public final class HeartbeatFactory {
                   .toList();
           reports.add(
               new BuildReport(
-                  build.table(), build.buildId(), ready, files.partialBytes(), files.problem()));
+                  build.table(),
+                  build.buildId(),
+                  ready,
+                  files.partialBytes(),
+                  files.problem() != null
+                      ? files.problem()
+                      : state.getSuppressionLists(build.table()).problem()));
         });
     return reports;
   }
@@ -95,7 +101,9 @@ public final class HeartbeatFactory {
     for (ServerAssignment.AssignedVersion assigned : view.assignment().getVersions()) {
       String table = assigned.build().table();
       long version = assigned.routing().version();
-      if (!assigned.isRetained() && leases.isValid(table, version, nowNanos)) {
+      if (!assigned.isRetained()
+          && state.hasSuppressionList(assigned)
+          && leases.isValid(table, version, nowNanos)) {
         VersionTraffic traffic =
             lookupServer.getTraffic(table, version, assigned.build().buildId());
         reports.add(

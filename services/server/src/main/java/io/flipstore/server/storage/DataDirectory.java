@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
  * write-probe                                one block, see Volume and WriteProbeFile
  * routing.bin                                see RoutingStore
  * staging-rate.json                          see DownloadCapacity
+ * suppression/TABLE/SHA256                   see ListDirectory
  * tables/TABLE/BUILD_ID/manifest.json
  * tables/TABLE/BUILD_ID/00000.partition      verified and synced before it got this name
  * tables/TABLE/BUILD_ID/*.replacement        the same, if the usual name cannot be replaced

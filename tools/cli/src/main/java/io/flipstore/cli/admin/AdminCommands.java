@@ -19,6 +19,8 @@ public final class AdminCommands {
           PolicyCommand.class,
           FreezeCommand.class,
           UnfreezeCommand.class,
+          SuppressCommand.class,
+          UnsuppressCommand.class,
           DropCommand.class,
           PurgeCommand.class,
           DrainCommand.class,

@@ -164,6 +164,9 @@ final class StatusFormatter {
       if (table.stagedBuild() != null) {
         lines.add(SwapFormatter.formatStagedBuild(table.stagedBuild()));
       }
+      if (table.suppression() != null) {
+        lines.add(SwapFormatter.formatSuppression(table.name(), table.suppression()));
+      }
       if (table.lastRejection() != null) {
         lines.add(
             "%s build %s was rejected: %s"
@@ -173,7 +176,10 @@ final class StatusFormatter {
       for (VersionStatus version : table.versions()) {
         if (version.outcome() == SwapOutcome.PENDING) {
           lines.add(SwapFormatter.formatProgress(version));
-        } else if (version.kind() == VersionKind.AUTOMATIC_ROLLBACK
+        } else if ((version.kind() == VersionKind.AUTOMATIC_ROLLBACK
+                || (version.isSuppression()
+                    && table.lastRejection() == null
+                    && table.swapFailure() != null))
             && version.equals(table.versions().getLast())) {
           lines.add(
               "%s: the last swap failed and was rolled back; see 'flipstore versions %s'"

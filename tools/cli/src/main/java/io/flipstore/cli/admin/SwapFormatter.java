@@ -1,6 +1,7 @@
 package io.flipstore.cli.admin;
 
 import io.flipstore.adminapi.status.StagedBuildStatus;
+import io.flipstore.adminapi.status.SuppressionStatus;
 import io.flipstore.adminapi.status.SwapBlocker;
 import io.flipstore.adminapi.status.SwapStall;
 import io.flipstore.adminapi.status.VersionStatus;
@@ -103,5 +104,13 @@ final class SwapFormatter {
                 ? "progress unknown"
                 : ByteSize.format(blocker.remainingBytes()) + " left",
             blocker.reason());
+  }
+
+  static String formatSuppression(String table, SuppressionStatus status) {
+    return "Suppressed keys in table %s: %s"
+            .formatted(table, Formats.formatCount(status.list().keyCount()))
+        + (status.waitReason() == null
+            ? ""
+            : "; the last change is not in effect everywhere: " + status.waitReason());
   }
 }

@@ -3,6 +3,7 @@ package io.flipstore.cli.admin;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.build.ChangeFormatter;
@@ -42,7 +43,7 @@ final class VersionsCommand extends TableOrDatasetCommand {
       text.addRow(
           version.version(),
           version.buildId(),
-          EnumNames.formatName(version.kind()),
+          EnumNames.formatName(version.isSuppression() ? VersionKind.SUPPRESSION : version.kind()),
           version.isPurged() ? "purged" : EnumNames.formatName(version.stage()),
           EnumNames.formatName(version.outcome()),
           Formats.formatCount(version.recordCount()),
@@ -58,6 +59,9 @@ final class VersionsCommand extends TableOrDatasetCommand {
         + (status.stagedBuild() == null
             ? ""
             : "\n" + SwapFormatter.formatStagedBuild(status.stagedBuild()))
+        + (status.suppression() == null
+            ? ""
+            : "\n" + SwapFormatter.formatSuppression(status.name(), status.suppression()))
         + (status.isDropped() ? "\nThe table is dropped" : "")
         + (status.isFrozen() ? "\nThe table is frozen" : "");
   }

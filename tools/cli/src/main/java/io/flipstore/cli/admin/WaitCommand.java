@@ -19,7 +19,8 @@ final class WaitCommand extends TableOrDatasetCommand {
       index = "1",
       arity = "0..1",
       paramLabel = "VERSION",
-      description = "Default: the table's newest version that is not an automatic rollback.")
+      description =
+          "Default: the table's newest version that is no automatic rollback or suppression.")
   private @Nullable Long version;
 
   @Override
@@ -42,7 +43,7 @@ final class WaitCommand extends TableOrDatasetCommand {
         .filter(status -> name.equals(status.table()) || name.equals(status.dataset()))
         .filter(status ->
             version == null
-                ? status.kind() != VersionKind.AUTOMATIC_ROLLBACK
+                ? status.kind() != VersionKind.AUTOMATIC_ROLLBACK && !status.isSuppression()
                 : status.version() == version)
         // A dropped table is not among the builds, which the other tables may still serve.
         .max(

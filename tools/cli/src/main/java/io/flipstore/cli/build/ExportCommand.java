@@ -75,13 +75,9 @@ final class ExportCommand implements Callable<Integer> {
         ProgressPrinter progress = ProgressPrinter.create(command)) {
       Manifest manifest =
           BuildSelection.readManifest(new BuildRepository(store), table.getName(), buildId);
-      new BuildExporter(store, manifest, progress).exportBuild(file, format);
+      long recordCount = new BuildExporter(store, manifest, progress).exportBuild(file, format);
       return new Result(
-          manifest.table(),
-          manifest.buildId(),
-          file.toString(),
-          manifest.getRecordCount(),
-          Files.size(file));
+          manifest.table(), manifest.buildId(), file.toString(), recordCount, Files.size(file));
     }
   }
 }

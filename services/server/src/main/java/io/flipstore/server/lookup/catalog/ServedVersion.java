@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.catalog;
 
+import io.flipstore.format.suppression.SuppressionList;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import java.util.Map;
@@ -22,4 +23,30 @@ public record ServedVersion(
     Map<Integer, OpenPartition> partitions,
     long leaseExpiryNanos,
     long successorVersion,
-    boolean isRetired) {}
+    boolean isRetired,
+    SuppressionList suppressionList) {
+
+  /** Creates a version without suppressed keys. */
+  public ServedVersion(
+      String table,
+      long version,
+      BuildId buildId,
+      long hashSeed,
+      int partitionCount,
+      Map<Integer, OpenPartition> partitions,
+      long leaseExpiryNanos,
+      long successorVersion,
+      boolean isRetired) {
+    this(
+        table,
+        version,
+        buildId,
+        hashSeed,
+        partitionCount,
+        partitions,
+        leaseExpiryNanos,
+        successorVersion,
+        isRetired,
+        SuppressionList.EMPTY);
+  }
+}

@@ -155,6 +155,13 @@ public final class LookupWorker implements ReadScheduler.Listener {
     int keyLength = batch.keyLengths[index];
     boolean requestsDetails = Frames.requestsAnswerDetails(batch.frames, frameIndex);
     int valueOffset = cachedReplies.writerIndex() + AnswerHeaders.getHeaderBytes(requestsDetails);
+    // Versions share the record cache, so the list comes before it.
+    if (entry.served.suppressionList().containsKey(batch.frames.array(), keyOffset, keyLength)) {
+      long details = AnswerHeaders.encodeDetails(entry, arrivalNanos, nowNanos, nowNanos);
+      AnswerHeaders.writeHeader(
+          cachedReplies, requestId, RecordCache.ABSENT, requestsDetails, details);
+      return;
+    }
     int valueLength =
         shared.cache.findValue(
             partition.getFileId(),

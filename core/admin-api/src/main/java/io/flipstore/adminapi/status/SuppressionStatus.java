@@ -1,0 +1,15 @@
+package io.flipstore.adminapi.status;
+
+import io.flipstore.protocol.routing.SuppressionListId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a change of a table's suppression list has reached the servers.
+ *
+ * @param list the table's newest list, which may include later changes
+ * @param waitReason null once no server can answer from a version without the change
+ * @param pendingServerIds the servers that may, although the leader has retired those versions
+ */
+public record SuppressionStatus(
+    SuppressionListId list, @Nullable String waitReason, List<String> pendingServerIds) {}

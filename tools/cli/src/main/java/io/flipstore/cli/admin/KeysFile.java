@@ -1,0 +1,144 @@
+package io.flipstore.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.adminapi.admin.SuppressionRequest;
+import io.flipstore.format.suppression.SuppressionManifest;
+import io.flipstore.protocol.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Reads one key from each line. A misread key would stay visible unnoticed, so a line that may not
+ * be the key itself is an error.
+ */
+final class KeysFile {
+  /** How a line becomes a key. */
+  enum Syntax {
+    TEXT,
+    VERBATIM,
+    BASE64
+  }
+
+  private record Check(Pattern pattern, String problem) {
+    Check(String regex, String problem) {
+      this(Pattern.compile(regex), problem);
+    }
+  }
+
+  private static final List<Check> CHECKS =
+      List.of(
+          new Check(
+              "[\t,;|]",
+              "has a tab, comma, semicolon or vertical bar, as a row of several columns does"),
+          new Check("^[\\s\\p{Z}]|[\\s\\p{Z}]$", "starts or ends with a space"),
+          new Check(
+              "[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}\ufffd]",
+              "has an invisible or a replacement character"),
+          new Check("^[\"'\\p{Pi}\\[{=]", "starts with a quote, a bracket or an equals sign"),
+          new Check(
+              "^-?[0-9]+(\\.[0-9]+[eE]\\+?[0-9]+|[eE]\\+[0-9]+|\\.0+)$",
+              "is a number as a spreadsheet rewrites it"));
+
+  /** Lines that no check can match, which spares most lines the checks. */
+  private static final Pattern PLAIN_KEY = Pattern.compile("[\\w:/@-]+");
+
+  private static final String BYTE_ORDER_MARK = "\ufeff";
+  private static final int MAX_LINE_BYTES = 2 * Limits.MAX_KEY_BYTES;
+
+  private final List<byte[]> keys = new ArrayList<>();
+  private final String fileName;
+  private final Syntax syntax;
+  private long lineNumber = 1;
+
+  private KeysFile(String fileName, Syntax syntax) {
+    this.fileName = fileName;
+    this.syntax = syntax;
+  }
+
+  /** Accepts LF, CRLF and CR, and skips empty lines and byte-order marks. No error quotes a key. */
+  static List<byte[]> readKeys(InputStream input, String fileName, Syntax syntax)
+      throws IOException {
+    KeysFile file = new KeysFile(fileName, syntax);
+    file.readLines(input);
+    if (file.keys.isEmpty()) {
+      throw new IOException(fileName + " has no keys");
+    }
+    return file.keys;
+  }
+
+  private void readLines(InputStream input) throws IOException {
+    ByteBuffer line = ByteBuffer.allocate(MAX_LINE_BYTES);
+    byte[] chunk = new byte[1 << 16];
+    byte previous = 0;
+    for (int length = input.read(chunk); length >= 0; length = input.read(chunk)) {
+      for (int index = 0; index < length; previous = chunk[index++]) {
+        if (chunk[index] == '\r' || (chunk[index] == '\n' && previous != '\r')) {
+          addLine(line);
+        } else if (chunk[index] != '\n') {
+          if (!line.hasRemaining()) {
+            throw createError("has over " + MAX_LINE_BYTES + " bytes");
+          }
+          line.put(chunk[index]);
+        }
+      }
+    }
+    addLine(line);
+  }
+
+  private void addLine(ByteBuffer line) throws IOException {
+    String text = decodeLine(line.flip());
+    if (!text.isEmpty()) {
+      if (keys.size() == SuppressionManifest.MAX_KEY_COUNT) {
+        throw createError("exceeds the limit of " + keys.size() + " suppressed keys in a table");
+      }
+      try {
+        keys.add(
+            SuppressionRequest.checkKey(
+                syntax == Syntax.BASE64
+                    ? SuppressionRequest.decodeBase64(text.strip())
+                    : encodeKey(text)));
+      } catch (IllegalArgumentException e) {
+        throw new IOException(fileName + ", line " + lineNumber + ": " + e.getMessage(), e);
+      }
+    }
+    line.clear();
+    lineNumber++;
+  }
+
+  private String decodeLine(ByteBuffer line) throws IOException {
+    String problem =
+        "is not UTF-8 text. Save the file as UTF-8, or give binary keys in Base64 with --base64";
+    try {
+      String text = UTF_8.newDecoder().decode(line).toString();
+      if (text.indexOf(0) >= 0) {
+        throw createError(problem); // UTF-16 without a byte-order mark is valid UTF-8.
+      }
+      return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+    } catch (CharacterCodingException e) {
+      throw createError(problem);
+    }
+  }
+
+  private byte[] encodeKey(String text) throws IOException {
+    if (syntax == Syntax.TEXT && !PLAIN_KEY.matcher(text).matches()) {
+      for (Check check : CHECKS) {
+        if (check.pattern().matcher(text).find()) {
+          throw createError(
+              check.problem()
+                  + ". Each line must be one key and nothing else. If it is, pass --verbatim");
+        }
+      }
+    }
+    return text.getBytes(UTF_8);
+  }
+
+  private IOException createError(String problem) {
+    return new IOException(fileName + ", line " + lineNumber + " " + problem);
+  }
+}

@@ -4,6 +4,7 @@ import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupListener;
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.RateLimitedException;
 import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.client.internal.retry.CallTracer;
 import io.flipstore.client.internal.retry.Dispatcher;
@@ -19,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Counts the completed calls of one event loop by table. Thread-safe; other threads take the lock
  * only for a scrape or a rejected call.
+ *
+ * <p>The counts describe the service. So they omit calls over their token's rate, and a proxy's
+ * batch callers, which wait by design.
  */
 final class LookupRecorder implements Dispatcher.Listener {
   /** Takes the calls to unknown tables, whose names are unbounded, and those of the warm-up. */
@@ -42,7 +46,12 @@ final class LookupRecorder implements Dispatcher.Listener {
       hitCount += result.isPresent() ? 1 : 0;
     }
     recordCall(
-        request.table, nowNanos - request.startNanos, hitCount, request.keys.length - hitCount, 0);
+        request.table,
+        nowNanos - request.startNanos,
+        hitCount,
+        request.keys.length - hitCount,
+        0,
+        !request.getCaller().isBatch());
     explainCall(request, null, nowNanos);
   }
 
@@ -50,7 +59,13 @@ final class LookupRecorder implements Dispatcher.Listener {
   public void recordFailure(Request<?> request, FlipstoreException failure) {
     if (!(failure instanceof ClientClosedException)) {
       long nowNanos = System.nanoTime();
-      recordCall(request.table, nowNanos - request.startNanos, 0, 0, request.keys.length);
+      recordCall(
+          request.table,
+          nowNanos - request.startNanos,
+          0,
+          0,
+          request.keys.length,
+          !request.getCaller().isBatch() && !(failure instanceof RateLimitedException));
       explainCall(request, failure, nowNanos);
     }
   }
@@ -89,8 +104,14 @@ final class LookupRecorder implements Dispatcher.Listener {
     source.forEach((table, counts) -> counts.addTo(target, table));
   }
 
+  /** The listener gets the call even if it is not {@code isReported}. */
   private void recordCall(
-      String table, long latencyNanos, int hitCount, int absentCount, int errorCount) {
+      String table,
+      long latencyNanos,
+      int hitCount,
+      int absentCount,
+      int errorCount,
+      boolean isReported) {
     LookupHistogram counts;
     synchronized (this) {
       counts = unreported.get(table);
@@ -98,7 +119,7 @@ final class LookupRecorder implements Dispatcher.Listener {
         counts = new LookupHistogram();
         unreported.put(table, counts);
       }
-      (counts == null ? discardedCounts : counts)
+      ((counts == null || !isReported) ? discardedCounts : counts)
           .recordCall(latencyNanos, hitCount, absentCount, errorCount);
     }
     LookupListener listener = state.lookupListener;

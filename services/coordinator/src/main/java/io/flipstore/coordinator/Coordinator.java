@@ -81,6 +81,7 @@ public final class Coordinator implements AutoCloseable {
             client::getStatus,
             client::getCoordinators,
             client::getTableStatus,
+            client::getTop,
             latency,
             context.isLookupTokenRequired())
         .addTo(http);

@@ -5,10 +5,12 @@ import io.flipstore.client.BatchTooLargeException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupTimeoutException;
 import io.flipstore.client.OverloadedException;
+import io.flipstore.client.RateLimitedException;
 import io.flipstore.client.UnknownTableException;
 import io.flipstore.client.VersionUnavailableException;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.http.HttpException;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 
@@ -32,6 +34,8 @@ final class GatewayErrors {
       case VersionUnavailableException _ -> new HttpException(409, "version_unavailable", message);
       case BatchTooLargeException _ -> new HttpException(413, "batch_too_large", message);
       case UnknownTableException _ -> new HttpException(422, "unknown_table", message);
+      case RateLimitedException _ ->
+          new HttpException(429, "rate_limited", message, Map.of("Retry-After", "1"));
       case AccessDeniedException _ -> new HttpException(502, "gateway_access_denied", message);
       case OverloadedException _ -> new HttpException(503, "overloaded", message);
       case LookupTimeoutException _, TimeoutException _ ->

@@ -130,6 +130,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
     if (tableEnd >= 0) {
       String table = path.substring(TABLES_PREFIX.length(), tableEnd);
       session.requireReadRight(table);
+      reply.caller = session.getCaller();
       reply.setTimeout(target.findTimeout());
       if (path.startsWith(KEYS_SEGMENT, tableEnd)) {
         requireMethod(request, HttpMethod.GET);

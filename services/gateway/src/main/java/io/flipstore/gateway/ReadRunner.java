@@ -2,6 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.CallTrace;
+import io.flipstore.client.embedding.ProxiedCaller;
 import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
@@ -306,6 +307,11 @@ final class ReadRunner {
     @Override
     public boolean isAbandoned() {
       return reply.hasFailed();
+    }
+
+    @Override
+    public ProxiedCaller getCaller() {
+      return reply.caller;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.flipstore.gateway;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.CallTrace;
+import io.flipstore.client.embedding.ProxiedCaller;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.runtime.http.HttpException;
@@ -47,6 +48,8 @@ final class Reply {
 
   /** The lookups and background tasks that still use its memory. */
   int taskCount;
+
+  ProxiedCaller caller = ProxiedCaller.NONE;
 
   boolean needsTrace;
 

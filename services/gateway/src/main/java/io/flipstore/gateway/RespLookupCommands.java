@@ -102,6 +102,7 @@ record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
       tables.add(command.getText(index));
     }
     tables.forEach(session::requireReadRight);
+    reply.caller = session.getCaller();
     Supplier<List<LookupResult>> results =
         reply.addChain(tables, parseKey(word, tables.getFirst()), versions, null);
     return () ->
@@ -128,6 +129,7 @@ record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
       Reply reply, byte[] word, VersionRange versions, @Nullable FieldSelection fields) {
     String table = parseTable(word);
     session.requireReadRight(table);
+    reply.caller = session.getCaller();
     return reply.addKey(table, parseKey(word, table), versions, fields);
   }
 

@@ -2,8 +2,10 @@ package io.flipstore.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.flipstore.client.embedding.ProxiedCaller;
 import io.flipstore.runtime.auth.Principal;
 import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.auth.TokenLimits;
 import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.runtime.auth.TokenStore;
 import io.flipstore.runtime.http.HttpException;
@@ -18,6 +20,7 @@ final class Session {
   private String token = "";
   private @Nullable TokenSet checkedTokens;
   private @Nullable Principal principal;
+  private ProxiedCaller caller = ProxiedCaller.NONE;
 
   /** Creates a session that allows everything if {@code tokenStore} is null. */
   Session(@Nullable TokenStore tokenStore) {
@@ -45,8 +48,22 @@ final class Session {
     if (current != checkedTokens) {
       checkedTokens = current;
       principal = current.authenticate(token).orElse(null);
+      caller =
+          principal == null
+              ? ProxiedCaller.NONE
+              : createCaller(principal, current.getLimits(principal.name()));
     }
     return principal != null;
+  }
+
+  /** Returns the token that the last check accepted, whose priority and rate the servers apply. */
+  ProxiedCaller getCaller() {
+    return caller;
+  }
+
+  private static ProxiedCaller createCaller(Principal holder, TokenLimits limits) {
+    return new ProxiedCaller(
+        holder.getCallerId(), limits.isBatch(), limits.maxKeysPerSecond() != null);
   }
 
   void requireAuthentication() {

@@ -19,6 +19,7 @@ import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.TopReport;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
@@ -60,6 +61,8 @@ class ConsoleTest {
   private volatile boolean hasLeader = true;
   private volatile List<String> tableNames = List.of("cookies");
   private volatile int awaitedServerCount;
+  private volatile boolean hasLeaderForgottenFailure;
+  private volatile ZoneState zoneState = ZoneState.ACTIVE;
   private final LatencyStore latency = new LatencyStore(() -> NOW_MILLIS);
 
   @Test
@@ -75,6 +78,7 @@ class ConsoleTest {
       browser.waitForText("#warnings", "Zone c has no replica");
       browser.waitForText("#events", MARKUP);
       browser.waitForText("#coordinators", "coordinator-0: leader");
+      browser.waitForText("#top", "caller" + MARKUP, "70 keys/s refused", "3K", "75%");
       assertThat(browser.findElements(".server")).hasSize(1000);
 
       browser.findElements("#server-filter").getFirst().sendKeys("unavailable");
@@ -180,6 +184,31 @@ class ConsoleTest {
   }
 
   @Test
+  void pageWithoutLeaderHasPlotsAndElectionKeepsServersDown() throws IOException {
+    LookupHistogram calls = new LookupHistogram();
+    calls.recordCall(1_000_000, 1, 0, 0);
+    latency.addReport(new LookupReport("a", Map.of("cookies", calls), 600_000), NOW_MILLIS);
+    hasLeader = false;
+    try (HttpService service = startConsole(false);
+        Browser browser = new Browser()) {
+      browser.openPage("http://127.0.0.1:" + service.getAddress().getPort());
+      browser.waitForText("#details", "Table cookies", "Client p99", "zone a");
+      browser.waitForText("#connection-error", "No leader");
+
+      hasLeader = true;
+      browser.waitForText("#warnings", "down in zone b: server-7", "Zone c has no replica");
+      hasLeaderForgottenFailure = true;
+      zoneState = ZoneState.FILLING;
+      browser.waitForText("#servers", "Zone c filling", "it lacks table cookies", "Zone a active");
+      browser.waitForText("#warnings", "not reported to the new leader: server-0.");
+      assertThat(browser.getText("#warnings"))
+          .contains("down in zone b: server-7")
+          .doesNotContain("Zone c has no replica");
+      assertThat(browser.getText("#tables")).contains("c: filling");
+    }
+  }
+
+  @Test
   void failureWarningOutlastsTheCoordinator() throws IOException {
     LookupHistogram failure = new LookupHistogram();
     failure.recordCall(1_000_000_000, 0, 0, 1);
@@ -198,6 +227,14 @@ class ConsoleTest {
 
       assertThat(browser.getText(".stale #warnings")).contains("Failed lookups");
       assertThat(browser.getText("#tables")).contains("24 h: 1 failed");
+      assertThat(
+              browser.runScript(
+                  "return document.querySelector('#versions').checkVisibility() && getComputedStyle(document.querySelector('#details')).opacity"))
+          .isEqualTo("0.55");
+      assertThat(
+              browser.runScript(
+                  "scrollTo(0, 1e6); return scrollY > 100 && document.querySelector('#connection-error').getBoundingClientRect().top >= 0"))
+          .isEqualTo(true);
     }
   }
 
@@ -235,6 +272,13 @@ class ConsoleTest {
             this::createStatus,
             () -> List.of(leader),
             this::createTable,
+            by ->
+                new TopReport(
+                    by,
+                    60,
+                    4000,
+                    4000,
+                    List.of(new TopReport.Row(by + MARKUP, null, null, 1500, 3000, 70))),
             latency,
             isTokenAlwaysRequired)
         .addTo(service);
@@ -260,11 +304,13 @@ class ConsoleTest {
                     awaitedServerCount,
                     0,
                     0,
-                    ZoneState.ACTIVE,
-                    null))
+                    zone.equals("c") ? zoneState : ZoneState.ACTIVE,
+                    zone.equals("c") && zoneState != ZoneState.ACTIVE
+                        ? "it lacks table cookies"
+                        : null))
             .toList(),
         tableNames.stream().map(this::createTable).toList(),
-        IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
+        IntStream.range(0, 1000).mapToObj(this::createServer).toList(),
         List.of(),
         List.of(new ClusterEvent(1, 0, true, false, MARKUP)),
         null,
@@ -321,8 +367,8 @@ class ConsoleTest {
         null);
   }
 
-  private static ServerStatus createServer(int index) {
-    boolean isUnavailable = index == 7;
+  private ServerStatus createServer(int index) {
+    boolean isUnavailable = index == 7 && !hasLeaderForgottenFailure;
     return new ServerStatus(
         "server-" + index,
         ZONES.get(index % 3),
@@ -330,7 +376,7 @@ class ConsoleTest {
         "",
         "",
         isUnavailable ? ServerHealth.UNAVAILABLE : ServerHealth.SERVING,
-        index == 0 ? null : 100L,
+        (index == 0 || (index == 7 && hasLeaderForgottenFailure)) ? null : 100L,
         1000,
         index % 5,
         false,

@@ -152,7 +152,7 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
         request.getMaxWaitNanos(/* isRetry= */ previous != null, sentNanos),
         lane);
     long callerId = request.getCaller().id();
-    int cachedCount = previous == null ? request.cachedCount : 0;
+    int cachedCount = previous == null ? lookup.cachedCount : 0;
     if (endpoint.acceptsLookupFlags()) {
       FieldSelection fields = request.findSentFields(lookup.keyIndex);
       if (fields != null) {

@@ -181,10 +181,8 @@ final class CacheStage {
       CacheEntry<KeyLookup> entry = lookup.cacheEntry;
       if (entry != null) {
         entry.sentLookup = lookup;
-        if (request.keys.length == 1) {
-          request.cachedCount = entry.hitCount;
-          entry.hitCount = 0;
-        }
+        lookup.cachedCount = entry.hitCount;
+        entry.hitCount = 0;
       }
     }
     sender.startLookups(request, table, nowNanos);

@@ -40,6 +40,9 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   /** Since when it has had an attempt in flight. */
   long firstSentNanos;
 
+  /** The calls for its key that the client has answered since it last sent that key. */
+  int cachedCount;
+
   int attemptCount;
   int inFlightCount;
   boolean isDone;

@@ -36,9 +36,6 @@ public final class Request<T> extends TimerQueue.Entry {
   /** Null for whole values. Otherwise each result is a projection. */
   public @Nullable FieldSelection fields;
 
-  /** The calls for its single key that the client has answered since it last sent that key. */
-  int cachedCount;
-
   /** The keys that count toward {@code max_pending_lookups}. */
   int pendingKeyCount;
 
@@ -88,7 +85,7 @@ public final class Request<T> extends TimerQueue.Entry {
     pendingKeyCount = keys.length;
   }
 
-  ProxiedCaller getCaller() {
+  public ProxiedCaller getCaller() {
     return observer == null ? ProxiedCaller.NONE : observer.getCaller();
   }
 

@@ -4,15 +4,19 @@ import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.TopDimension;
+import io.flipstore.adminapi.status.TopReport;
 import io.flipstore.coordinator.api.StatusVisibility;
 import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.coordinator.latency.ZoneHistory;
 import io.flipstore.protocol.Limits;
+import io.flipstore.runtime.auth.Principal;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpService;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -31,6 +35,7 @@ public record ConsoleRoutes(
     Supplier<ClusterStatus> statusSource,
     Supplier<List<CoordinatorStatus>> coordinatorsSource,
     Function<String, TableStatus> tableSource,
+    Function<TopDimension, TopReport> topSource,
     LatencyStore latency,
     boolean isTokenAlwaysRequired) {
   private record TableHistory(long nowAtMillis, List<ZoneHistory> zones) {}
@@ -47,7 +52,8 @@ public record ConsoleRoutes(
           "format.js",
           "overview.js",
           "servers.js",
-          "tables.js");
+          "tables.js",
+          "top.js");
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'";
@@ -68,6 +74,18 @@ public record ConsoleRoutes(
         "/console/status",
         (_, isVisible) -> StatusVisibility.filterStatus(statusSource.get(), isVisible));
     addDocument(service, "/console/coordinators", (_, _) -> coordinatorsSource.get());
+    // Keys need the caller's own admin token, so the page gets them from the API.
+    for (TopDimension by : EnumSet.complementOf(EnumSet.of(TopDimension.KEY))) {
+      addDocument(
+          service,
+          "/console/top/" + by,
+          (exchange, isVisible) -> {
+            if (!isVisible.test(Principal.ALL_TABLES)) {
+              exchange.requireRight(Right.READ);
+            }
+            return topSource.apply(by);
+          });
+    }
     addDocument(
         service,
         "/console/latency",

@@ -90,7 +90,8 @@ export async function refreshDetails(name, status) {
     );
     getElement("#details-title").textContent =
       `Table ${selection.name}${table?.dataset ? ` in dataset ${table.dataset}` : ""}`;
-    const zoneNames = status?.zones.map((zone) => zone.name) ?? [];
+    const zoneNames =
+      status?.zones.map((zone) => zone.name) ?? history?.zones.map(({ zone }) => zone) ?? [];
     plotData = history && createPlotData(history, [...otherVersions, ...versions], zoneNames);
     renderPlots();
     updateChildren(getElement("#versions"), [

@@ -3,9 +3,10 @@ import { moveCursorByKey, moveCursorToPointer, refreshDetails } from "./details.
 import { getElement, getInput } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { renderCoordinators, renderEvents, renderSummary } from "./overview.js";
-import { renderServers } from "./servers.js";
+import { keepServersDown, renderServers } from "./servers.js";
 import { renderSwaps } from "./swaps.js";
-import { renderTables } from "./tables.js";
+import { renderTableLinks, renderTables } from "./tables.js";
+import { refreshTop } from "./top.js";
 import { renderWarnings } from "./warnings.js";
 
 const POLL_INTERVAL_MILLIS = 1500;
@@ -25,6 +26,8 @@ let statusError;
 let selectedServerId;
 /** @type {string | undefined} */
 let selectedTable;
+/** Whether the user has asked for the token form, to see keys. */
+let isSigningIn = false;
 
 function renderServerMap() {
   if (samples[0]) {
@@ -45,6 +48,7 @@ function renderCountdowns() {
       : `Cannot load the status: ${statusError?.message}`) +
     (sample ? ` (last updated ${formatDuration(ageMillis)} ago)` : "");
   getElement("main").classList.toggle("stale", !banner.hidden);
+  getElement("main").classList.toggle("disconnected", isDisconnected);
   if (sample) {
     const connection = isDisconnected ? "disconnected" : statusError ? "leaderless" : "connected";
     renderSummary(sample, samples.at(-1) ?? sample, latencies, connection);
@@ -52,9 +56,26 @@ function renderCountdowns() {
   }
 }
 
+/** Every coordinator has the latency history, so its tables are known without a leader. */
+function listTableNames() {
+  return (
+    samples[0]?.status.tables.map(({ name }) => name) ??
+    [...new Set(latencies.map(({ table }) => table))].sort()
+  );
+}
+
+function renderTableList() {
+  if (samples[0]) {
+    renderTables(samples[0].status, latencies, selectedTable);
+  } else {
+    renderTableLinks(listTableNames(), selectedTable);
+  }
+}
+
 async function refreshStatus() {
   try {
-    const sample = { status: await fetchDocument("console/status"), timeMillis: performance.now() };
+    const status = keepServersDown(await fetchDocument("console/status"), samples[0]?.status);
+    const sample = { status, timeMillis: performance.now() };
     samples = [sample, ...(statusError ? [] : samples)].slice(0, MAX_SAMPLE_COUNT);
     statusError = undefined;
   } catch (error) {
@@ -63,17 +84,20 @@ async function refreshStatus() {
   const isRefused = statusError instanceof ResponseError && statusError.status === 401;
   if (isRefused) {
     samples = [];
+    latencies = [];
   }
-  getElement("#sign-in").hidden = !isRefused;
+  getElement("#sign-in").hidden = !isRefused && !isSigningIn;
   getElement("#sign-out").hidden = isRefused || !getToken();
-  getElement("main").hidden = samples.length === 0;
   const status = samples[0]?.status;
+  const tableNames = listTableNames();
+  getElement("main").hidden = !status && tableNames.length === 0;
+  getElement("main").classList.toggle("without-status", !status);
+  if (!tableNames.some((name) => name === selectedTable)) {
+    selectTable(tableNames[0]);
+  }
+  renderTableList();
   if (status) {
-    if (!status.tables.some(({ name }) => name === selectedTable)) {
-      selectTable(status.tables[0]?.name);
-    }
-    renderWarnings(status, latencies);
-    renderTables(status, latencies, selectedTable);
+    renderWarnings(status, samples[1]?.status, latencies);
     renderServerMap();
     renderEvents(status.events);
   }
@@ -99,9 +123,7 @@ function refreshSelectedTable() {
 /** @param {string | undefined} name */
 function selectTable(name) {
   selectedTable = name;
-  if (samples[0]) {
-    renderTables(samples[0].status, latencies, selectedTable);
-  }
+  renderTableList();
   return refreshSelectedTable();
 }
 
@@ -122,8 +144,16 @@ getElement("#sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   storeToken(getInput("#token").value.trim());
   getInput("#token").value = "";
+  isSigningIn = false;
   refreshStatus();
+  refreshTop();
 });
+getElement("#top-sign-in").addEventListener("click", () => {
+  isSigningIn = true;
+  getElement("#sign-in").hidden = false;
+  getElement("#token").focus();
+});
+getElement("#top-by").addEventListener("change", refreshTop);
 getElement("#sign-out").addEventListener("click", () => {
   deleteToken();
   location.reload();
@@ -148,6 +178,7 @@ getElement("#plots").addEventListener("keydown", moveCursorByKey);
 getElement("#plot-range").addEventListener("change", refreshSelectedTable);
 startPolling(refreshLatencies, POLL_INTERVAL_MILLIS);
 startPolling(refreshStatus, POLL_INTERVAL_MILLIS);
+startPolling(refreshTop, POLL_INTERVAL_MILLIS);
 startPolling(refreshCoordinators, POLL_INTERVAL_MILLIS);
 startPolling(refreshSelectedTable, DETAILS_POLL_INTERVAL_MILLIS);
 startPolling(renderCountdowns, COUNTDOWN_INTERVAL_MILLIS);

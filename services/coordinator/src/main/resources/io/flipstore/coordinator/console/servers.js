@@ -1,4 +1,5 @@
 import {
+  createBadge,
   createDescriptions,
   createElement,
   createLegendItem,
@@ -16,10 +17,39 @@ const STATE_CLASSES = {
   unavailable: "error",
   reconnecting: "inactive",
 };
+const ZONE_STATE_CLASSES = { filling: "active", active: "ok", leaving: "warning" };
 
 /** @param {ServerStatus} server */
 export function isLive(server) {
   return server.health !== "unavailable" && server.health !== "lost";
+}
+
+/**
+ * Returns whether a new leader has not heard from `server`, and does not count it as down yet.
+ * @param {ServerStatus} server
+ */
+export function isAwaited(server) {
+  return isLive(server) && server.heartbeat_age_millis === null;
+}
+
+/**
+ * Marks the servers that were down in `previous` as unavailable until they report. A new leader
+ * knows only of the failures that its predecessor stored, and it stores none while most servers are down.
+ * @param {ClusterStatus} status
+ * @param {ClusterStatus | undefined} previous
+ */
+export function keepServersDown(status, previous) {
+  const downIds = new Set(
+    previous?.servers.filter((server) => !isLive(server)).map(({ id }) => id),
+  );
+  for (const server of status.servers.filter((each) => isAwaited(each) && downIds.has(each.id))) {
+    server.health = "unavailable";
+    const zone = status.zones.find(({ name }) => name === server.zone);
+    if (zone && zone.awaited_server_count > 0) {
+      zone.awaited_server_count--;
+    }
+  }
+  return status;
 }
 
 /** @param {ServerStatus[]} servers */
@@ -77,7 +107,7 @@ function getState(server, status) {
   if (!isLive(server)) {
     return "unavailable";
   }
-  if (server.heartbeat_age_millis === null) {
+  if (isAwaited(server)) {
     return "reconnecting";
   }
   if (server.is_straggler || server.problems.length > 0) {
@@ -109,7 +139,14 @@ function createZoneMap(zone, status, createButton) {
   return createElement(
     "div",
     {},
-    createElement("h3", {}, `Zone ${zone.name} `, createElement("span", { class: "muted" }, facts)),
+    createElement(
+      "h3",
+      {},
+      `Zone ${zone.name} `,
+      createBadge(ZONE_STATE_CLASSES[zone.state], zone.state),
+      createElement("span", { class: "muted" }, facts),
+    ),
+    zone.wait_reason ? createElement("p", { class: "muted" }, zone.wait_reason) : "",
     ...groups.flatMap((group) => {
       const label = `Group ${group}${zone.transfer_group === group ? " (transferring)" : ""}`;
       const buttons = servers.filter((server) => server.group === group).map(createButton);

@@ -39,6 +39,22 @@ interface ZoneStatus {
   awaited_server_count: number;
   missing_copy_count: number;
   transfer_group: number | null;
+  state: "filling" | "active" | "leaving";
+  wait_reason: string | null;
+}
+
+interface TopReport {
+  by: string;
+  window_seconds: number;
+  recent_keys_per_second: number;
+  rows: {
+    name: string;
+    encoding: string | null;
+    table: string | null;
+    keys_per_second: number;
+    recent_keys_per_second: number;
+    refused_keys_per_second: number;
+  }[];
 }
 
 interface TableStatus {

@@ -37,6 +37,7 @@ export function renderTables(status, latencies, selectedName) {
         table,
         latencies.filter((summary) => summary.table === table.name),
         table.name === selectedName,
+        status.zones,
       ),
     );
   updateChildren(getElement("#tables"), [
@@ -48,6 +49,33 @@ export function renderTables(status, latencies, selectedName) {
         )
       : createTable(COLUMNS, rows),
   ]);
+}
+
+/**
+ * Renders only the tables' names, for a page that has no status yet.
+ * @param {string[]} names
+ * @param {string | undefined} selectedName
+ */
+export function renderTableLinks(names, selectedName) {
+  updateChildren(getElement("#tables"), [
+    createElement(
+      "div",
+      { class: "toolbar" },
+      ...names.map((name) => createTableLink(name, name === selectedName)),
+    ),
+  ]);
+}
+
+/**
+ * @param {string} name
+ * @param {boolean} isSelected
+ */
+function createTableLink(name, isSelected) {
+  return createElement(
+    "button",
+    { class: "link", "data-table": name, "aria-pressed": String(isSelected) },
+    name,
+  );
 }
 
 /** @param {ZoneSummary[]} latencies */
@@ -69,8 +97,9 @@ function findWorstZone(latencies) {
  * @param {TableStatus} table
  * @param {ZoneSummary[]} latencies
  * @param {boolean} isSelected
+ * @param {ZoneStatus[]} zones
  */
-function createTableCells(table, latencies, isSelected) {
+function createTableCells(table, latencies, isSelected, zones) {
   const lowestActive = Math.min(...Object.values(table.active_versions));
   const served = table.versions.find(({ version }) => version === lowestActive);
   const isRolledBack = table.versions.at(-1)?.kind === "rollback";
@@ -79,11 +108,7 @@ function createTableCells(table, latencies, isSelected) {
 
   return [
     [
-      createElement(
-        "button",
-        { class: "link", "data-table": table.name, "aria-pressed": String(isSelected) },
-        table.name,
-      ),
+      createTableLink(table.name, isSelected),
       " ",
       table.dataset ? createBadge("inactive", `dataset ${table.dataset}`) : "",
       table.is_frozen ? createBadge("warning", "frozen") : "",
@@ -97,7 +122,7 @@ function createTableCells(table, latencies, isSelected) {
       createBadge(version === lowestActive ? activeClass : "active", `${zone}: v${version}`),
     ),
     [createElement("code", {}, served?.build_id ?? UNKNOWN)],
-    table.coverage.map(createCoverageBadge),
+    table.coverage.map((coverage) => createCoverageBadge(coverage, zones)),
     [isSlow ? createBadge("error", formatWorstP99(latencies)) : formatWorstP99(latencies)],
     [formatHitRate(latencies.flatMap((summary) => summary.window ?? []))],
     [formatDuration(table.data_age_millis)],
@@ -155,9 +180,16 @@ function formatHitRate(points) {
   return answerCount > 0 ? `${((100 * hitCount) / answerCount).toFixed(1)}%` : UNKNOWN;
 }
 
-/** @param {ZoneCoverage} coverage */
-function createCoverageBadge(coverage) {
+/**
+ * @param {ZoneCoverage} coverage
+ * @param {ZoneStatus[]} zones
+ */
+function createCoverageBadge(coverage, zones) {
+  const state = zones.find(({ name }) => name === coverage.zone)?.state ?? "active";
   const partitions = `${coverage.covered_partition_count}/${coverage.partition_count} partitions`;
+  if (state !== "active") {
+    return createBadge("inactive", `${coverage.zone}: ${state}`, partitions);
+  }
   return coverage.min_replica_count === 0
     ? createBadge("error", `${coverage.zone}: ${partitions}`)
     : createBadge(

@@ -1,12 +1,18 @@
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatNames } from "./format.js";
-import { isLive } from "./servers.js";
+import { isAwaited, isLive } from "./servers.js";
 
 /**
  * @param {ClusterStatus} status
+ * @param {ClusterStatus | undefined} previous the status of the poll before
  * @param {ZoneSummary[]} latencies
  */
-export function renderWarnings(status, latencies) {
+export function renderWarnings(status, previous, latencies) {
+  // A live server finds a new leader within one poll.
+  const awaitedIds = new Set(previous?.servers.filter(isAwaited).map(({ id }) => id));
+  const silentServers = status.servers.filter(
+    (server) => isAwaited(server) && awaitedIds.has(server.id),
+  );
   const failing = latencies.filter((summary) => summary.recent_error_count > 0);
   const errorCount = failing.reduce((sum, summary) => sum + summary.recent_error_count, 0);
   const faultyServers = status.servers.filter((server) => server.problems.length > 0);
@@ -16,6 +22,8 @@ export function renderWarnings(status, latencies) {
     status.bucket_problem &&
       `The blob store is unavailable: ${status.bucket_problem}. No new build can be published.`,
     ...status.zones.flatMap((zone) => listZoneWarnings(zone, status)),
+    silentServers.length > 0 &&
+      `Servers that have not reported to the new leader: ${formatNames(silentServers.map(({ id }) => id))}.`,
     faultyServers.length > 0 &&
       `Servers that report a problem: ${formatNames(faultyServers.map(({ id }) => id))}.`,
     status.is_repair_suspended &&
@@ -35,7 +43,7 @@ export function renderWarnings(status, latencies) {
  * @param {ClusterStatus} status
  */
 function listZoneWarnings(
-  { name, is_reachable, awaited_server_count, missing_copy_count },
+  { name, state, is_reachable, awaited_server_count, missing_copy_count },
   status,
 ) {
   if (!is_reachable && awaited_server_count === 0) {
@@ -48,7 +56,8 @@ function listZoneWarnings(
   return [
     downServers.length > 0 &&
       `Servers that are down in zone ${name}: ${formatNames(downServers.map(({ id }) => id))}.`,
-    uncovered.length > 0 &&
+    state === "active" &&
+      uncovered.length > 0 &&
       `Zone ${name} has no replica of some partitions of ${formatNames(uncovered.map((table) => table.name))}.`,
     missing_copy_count > 0 && `Zone ${name} lacks ${missing_copy_count} of its configured copies.`,
   ];

@@ -8,6 +8,7 @@ import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.TopReport;
 import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.flipstore.protocol.wire.LookupReport;
@@ -58,6 +59,7 @@ class ConsoleRoutesTest {
               () -> status,
               List::of,
               ConsoleRoutesTest::createTable,
+              by -> new TopReport(by, 60, 0, 0, List.of()),
               latency,
               /* isTokenAlwaysRequired= */ true)
           .addTo(service);

@@ -25,7 +25,7 @@ class BatchPacerTest {
     runTraffic(5, serviceNanos, true);
     Result flooded = runTraffic(20, serviceNanos, true);
     assertThat(flooded.p99Nanos()).isLessThan(1.25 * aloneP99);
-    assertThat(flooded.batchKeysPerSecond()).isGreaterThan(4 * BatchPacer.MIN_KEYS_PER_SECOND);
+    assertThat(flooded.batchKeysPerSecond()).isGreaterThan(4 * QuantileLimit.MIN_KEYS_PER_SECOND);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.flipstore.server.lookup;
 
 import io.flipstore.runtime.ByteSize;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code lookup} section of the configuration.
@@ -9,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param threads the number of event loops, or 0 for one per core
  * @param transport the preferred I/O mechanism
  * @param directIo whether reads bypass the page cache
- * @param cacheSize the native memory of the record cache, 0 for no cache, or null to use the spare
- *     memory
+ * @param cacheSize the native memory of the record cache, or 0 for no cache
  * @param warmUpLookups the lookups that the server sends to itself at start, so that real ones run
  *     compiled code
  * @param datagrams whether the server also answers lookups on the UDP port of the same number
@@ -19,20 +17,18 @@ public record LookupSettings(
     int threads,
     LookupTransport transport,
     boolean directIo,
-    @Nullable ByteSize cacheSize,
+    ByteSize cacheSize,
     int warmUpLookups,
     boolean datagrams) {
   public static final LookupSettings DEFAULTS =
-      new LookupSettings(0, LookupTransport.IO_URING, true, /* cacheSize= */ null, 8000);
-
-  private static final long MIN_AUTOMATIC_CACHE_BYTES = 64L << 20;
+      new LookupSettings(0, LookupTransport.IO_URING, true, new ByteSize(64L << 20), 8000);
 
   /** Creates settings with datagrams. */
   public LookupSettings(
       int threads,
       LookupTransport transport,
       boolean directIo,
-      @Nullable ByteSize cacheSize,
+      ByteSize cacheSize,
       int warmUpLookups) {
     this(threads, transport, directIo, cacheSize, warmUpLookups, true);
   }
@@ -46,9 +42,5 @@ public record LookupSettings(
               + warmUpLookups
               + ") must not be negative");
     }
-  }
-
-  long getInitialCacheBytes() {
-    return cacheSize == null ? MIN_AUTOMATIC_CACHE_BYTES : cacheSize.bytes();
   }
 }

@@ -14,6 +14,7 @@ import io.flipstore.protocol.datagram.Datagrams;
 import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.datagram.TicketKey;
 import io.flipstore.protocol.datagram.TicketKeys;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -113,6 +114,22 @@ class DatagramLookupTest {
   void closeResources() throws IOException {
     while (!resources.isEmpty()) {
       resources.pop().close();
+    }
+  }
+
+  @Test
+  void sendsOnlyTheSelectedFieldsOnBothTransportsFromDiskAndCache() throws IOException {
+    for (int round = 0; round < 2; round++) {
+      assertThat(getText(exchangeRequest(1, out -> writeFieldLookup(out, "row")).get(1)))
+          .isEqualTo("{\"b\":2}");
+      assertThat(getText(exchangeRequest(1, out -> writeFieldLookup(out, "key-5")).get(1)))
+          .isEmpty();
+      assertAnswer("absent", exchangeRequest(1, out -> writeFieldLookup(out, "absent")).get(1));
+      assertAnswer("row", exchangeRequest(1, out -> writeLookups(out, List.of("row"))).get(1));
+      for (String key : List.of("row", "long-row")) {
+        connection.sendFrames(out -> writeFieldLookup(out, key));
+        assertThat(getText(ClientFrames.receiveReply(connection))).isEqualTo("{\"b\":2}");
+      }
     }
   }
 
@@ -401,6 +418,8 @@ class DatagramLookupTest {
       values.put("key-" + index, createDigits(random, index % 10 == 9 ? index : index % 100));
     }
     values.put("packed-inline", createDigits(random, Datagrams.MAX_VALUE_BYTES + 1));
+    values.put("row", "{\"a\":1,\"b\":2}".getBytes(UTF_8));
+    values.put("long-row", ("{\"a\":\"" + "x".repeat(8000) + "\",\"b\":2}").getBytes(UTF_8));
     values.put("out-of-line", createDigits(random, 8000));
     values.put("megabyte", createDigits(random, 1 << 20));
     return values;
@@ -476,6 +495,17 @@ class DatagramLookupTest {
     DatagramChannel channel = DatagramChannel.open();
     resources.push(channel);
     return channel.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+  }
+
+  private static void writeFieldLookup(ByteBuf out, String key) {
+    int frameIndex = out.writerIndex();
+    writeLookups(out, List.of(key));
+    Frames.addLookupFields(out, frameIndex, FieldSelection.of(List.of(new byte[] {'b'})));
+  }
+
+  private static String getText(ByteBuf frame) {
+    assertThat(Frames.getType(frame, 0)).isEqualTo(FrameType.VALUE);
+    return Frames.slicePayload(frame, 0).toString(UTF_8);
   }
 
   private static void writeLookups(ByteBuf out, List<String> keys) {

@@ -1,6 +1,7 @@
 package io.flipstore.server.lookup.request;
 
 import io.flipstore.format.Extent;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.OpenPartition;
@@ -34,6 +35,7 @@ public final class DiskRead extends SlowReadNotifier.Node {
   long maxWaitNanos;
   Lane lane;
   boolean requestsDetails;
+  @Nullable FieldSelection fields;
 
   // The bytes to read: the blocks of blockRange, or after them an out-of-line value.
   long blockRange;

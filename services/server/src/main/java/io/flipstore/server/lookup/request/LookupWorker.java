@@ -5,6 +5,7 @@ import io.flipstore.format.PartitionIndex;
 import io.flipstore.format.RecordSearcher;
 import io.flipstore.format.SearchResult;
 import io.flipstore.protocol.datagram.Datagrams;
+import io.flipstore.protocol.fields.FieldSelection;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -14,7 +15,6 @@ import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
-import io.flipstore.server.lookup.disk.ResidentData;
 import io.flipstore.server.lookup.traffic.Caller;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -36,7 +36,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   private final Function<DiskReader.Listener, DiskReader> readerFactory;
   private final SharedState shared;
   private final RecordSearcher searcher = new RecordSearcher();
-  private final ResidentSearcher residentSearcher = new ResidentSearcher();
+  private final FieldProjector projector = new FieldProjector();
   private final SlowReadNotifier slowReads = new SlowReadNotifier();
   private final CallerAdmission admission;
   private final LookupBatch batch = new LookupBatch();
@@ -153,6 +153,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
     int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
     int keyLength = batch.keyLengths[index];
+    FieldSelection fields = projector.findSelection(batch.frames, frameIndex, keyLength);
     boolean requestsDetails = Frames.requestsAnswerDetails(batch.frames, frameIndex);
     int valueOffset = cachedReplies.writerIndex() + AnswerHeaders.getHeaderBytes(requestsDetails);
     // Versions share the record cache, so the list comes before it.
@@ -175,6 +176,9 @@ public final class LookupWorker implements ReadScheduler.Listener {
     entry.traffic.recordLookup(isCached, batch.frames.array(), keyOffset, keyLength);
     if (isCached) {
       shared.statistics.cacheHits.increment();
+      if (fields != null && valueLength > 0) {
+        valueLength = fields.projectInPlace(cachedReplies.array(), valueOffset, valueLength);
+      }
       long details = AnswerHeaders.encodeDetails(entry, arrivalNanos, nowNanos, nowNanos);
       AnswerHeaders.writeHeader(cachedReplies, requestId, valueLength, requestsDetails, details);
       cachedReplies.writerIndex(valueOffset + Math.max(valueLength, 0));
@@ -186,6 +190,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     read.timeoutNanos = Frames.getLookupTimeoutNanos(batch.frames, frameIndex);
     read.maxWaitNanos = Frames.getLookupMaxWaitNanos(batch.frames, frameIndex);
     read.requestsDetails = requestsDetails;
+    read.fields = fields;
     read.requester = requester;
     read.caller = caller;
     read.requestId = requestId;
@@ -201,32 +206,12 @@ public final class LookupWorker implements ReadScheduler.Listener {
     read.fileOffset = PartitionIndex.getRangeOffset(read.blockRange);
     read.length = PartitionIndex.getRangeLength(read.blockRange);
     Extent extent = shared.extents.findExtent(read);
-    if (extent == null ? answerFromMemory(read, nowNanos) : !selectExtent(read, extent)) {
+    if (extent != null && !selectExtent(read, extent)) {
       scheduler.releaseRead(read);
       return;
     }
     slowReads.addRead(read, nowNanos);
     scheduler.admitRead(read, nowNanos);
-  }
-
-  /** Returns false if {@code read} needs the disk, for its block or for an out-of-line value. */
-  private boolean answerFromMemory(DiskRead read, long nowNanos) {
-    ResidentData data = read.partition.findResidentData();
-    SearchResult result = data == null ? null : residentSearcher.searchKey(read, data, searcher);
-    if (result == null) {
-      return false;
-    }
-    try {
-      if (result == SearchResult.OUT_OF_LINE) {
-        return !selectExtent(read, searcher.getExtent());
-      }
-      shared.statistics.residentHits.increment();
-      read.startNanos = nowNanos;
-      writeAnswer(read, result == SearchResult.FOUND, nowNanos);
-      return true;
-    } finally {
-      residentSearcher.eraseBlock();
-    }
   }
 
   @Override
@@ -269,15 +254,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     if (result == SearchResult.OUT_OF_LINE) {
       return selectExtent(read, searcher.getExtent());
     }
-    boolean isFound = result == SearchResult.FOUND;
-    shared.cache.recordDiskRead(
-        read.partition.getFileId(),
-        read.hash,
-        read.keyLength,
-        isFound ? searcher.getValueLength() : 0);
-    if (writeAnswer(read, isFound, nowNanos)) {
-      read.requester.flushAnswer(read);
-    }
+    writeAnswer(read, result == SearchResult.FOUND, nowNanos);
     return false;
   }
 
@@ -316,13 +293,9 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
   }
 
-  /** Returns false if it redirected the lookup. */
   @SuppressWarnings(
       "ReferenceEquality") // The value is in read.data itself or in the searcher's buffer.
-  private boolean writeAnswer(DiskRead read, boolean isFound, long nowNanos) {
-    if (!isFound) {
-      read.entry.traffic.absentMisses.recordEvent();
-    }
+  private void writeAnswer(DiskRead read, boolean isFound, long nowNanos) {
     Requester requester = read.requester;
     ByteBuffer value = isFound ? searcher.getValueBuffer() : read.data;
     int valueOffset = isFound ? searcher.getValueOffset() : 0;
@@ -335,9 +308,14 @@ public final class LookupWorker implements ReadScheduler.Listener {
         value,
         valueOffset,
         valueLength);
+    if (read.fields != null && isFound && valueLength <= FieldProjector.MAX_VALUE_BYTES) {
+      valueLength = projector.projectValue(read.fields, value, valueOffset, valueLength);
+      value = projector.getBuffer();
+      valueOffset = 0;
+    }
     if (valueLength > Datagrams.MAX_VALUE_BYTES && !requester.acceptsLongValues()) {
       redirectLookup(read, FrameType.USE_CONNECTION);
-      return false;
+      return;
     }
     ByteBuf out =
         requester.getBuffer(
@@ -353,7 +331,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
         value.clear();
       }
     }
-    return true;
+    requester.flushAnswer(read);
   }
 
   void writeError(

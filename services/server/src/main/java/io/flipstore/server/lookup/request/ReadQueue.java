@@ -133,7 +133,8 @@ final class ReadQueue {
   }
 
   private void countRead(Backlog backlog, DiskRead read, int sign) {
-    int bytes = sign * (READ_OVERHEAD_BYTES + read.keyLength);
+    int fieldsBytes = read.fields == null ? 0 : read.fields.getMemoryBytes();
+    int bytes = sign * (READ_OVERHEAD_BYTES + read.keyLength + fieldsBytes);
     backlog.byteCount += bytes;
     byteCount += bytes;
     runnableReadCount += backlog.isRunnable ? sign : 0;

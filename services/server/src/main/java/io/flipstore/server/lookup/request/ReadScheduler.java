@@ -264,6 +264,7 @@ public final class ReadScheduler implements DiskReader.Listener {
     read.entry = null;
     read.partition = null;
     read.key = null;
+    read.fields = null;
     read.data = null;
     pool.addLast(read);
   }

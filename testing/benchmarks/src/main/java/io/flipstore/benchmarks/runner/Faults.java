@@ -20,10 +20,7 @@ final class Faults {
 
   /** Returns when the fault of {@code step} has been removed, which may be before the step ends. */
   void injectFault(Step step, long startMillis) throws IOException, InterruptedException {
-    String pattern =
-        step.servers().isEmpty() ? host.settings().getText("faulty_servers") : step.servers();
-    List<Node> servers =
-        host.getNodes(Role.SERVER).stream().filter(node -> node.id().matches(pattern)).toList();
+    List<Node> servers = step.selectServers(host.getNodes(Role.SERVER), host.settings());
     long durationMillis = step.seconds() * 1000L;
     long endMillis = startMillis + durationMillis;
     long restartMillis = startMillis + durationMillis * 3 / 10;
@@ -74,7 +71,9 @@ final class Faults {
         Tasks.sleepUntil(startMillis + 1000);
         network.limitLink(host.settings().getInt("link_capacity_percent"));
       }
-      case WAIT, SKIP, START_SWAP, START_SWAPS, AWAIT_SWAPS, SWAP -> {}
+      case LOSE -> processes.killNodes(servers);
+      case REPLACE -> replaceServers(servers);
+      case DRAIN, UNDRAIN, WAIT, SKIP, START_SWAP, START_SWAPS, AWAIT_SWAPS, SWAP -> {}
     }
   }
 
@@ -107,6 +106,15 @@ final class Faults {
       Tasks.sleepUntil(restartMillis);
       processes.startProcesses(nodes);
     }
+  }
+
+  private void replaceServers(List<Node> servers) throws IOException, InterruptedException {
+    processes.killNodes(servers);
+    for (Node server : servers) {
+      processes.stopNode(server);
+      Commands.runCommand("rm", "-rf", processes.getDataDirectory(server));
+    }
+    processes.startProcesses(servers);
   }
 
   private void restartZone(long startMillis, long durationMillis)

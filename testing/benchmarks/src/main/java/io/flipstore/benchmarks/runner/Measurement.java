@@ -286,6 +286,7 @@ final class Measurement {
           startSwaps(false);
           endSecond = awaitSwaps(pass, second);
         }
+        case LOSE, REPLACE, DRAIN, UNDRAIN -> endSecond = runRepairStep(pass, step, faults, second);
         default -> {
           faults.injectFault(step, second * 1000);
           if (step.action() != Step.Action.WAIT && Tasks.getEpochSecond() > endSecond) {
@@ -298,6 +299,19 @@ final class Measurement {
     }
     // The margin lets the generators and the sampler complete the last second.
     Tasks.sleepUntil(second * 1000 + 300);
+  }
+
+  /** Returns the second in which the step ends. */
+  private long runRepairStep(String pass, Step step, Faults faults, long stepSecond)
+      throws IOException, InterruptedException {
+    String name = pass + "/end-of-" + stepSecond;
+    RepairTimer timer = host.isPublisher() ? new RepairTimer(host) : null;
+    faults.injectFault(step, stepSecond * 1000);
+    if (timer != null) {
+      notes.add(timer.awaitRepair(step, stepSecond * 1000));
+      records.putRecord(name, Tasks.getEpochSecond() + 2);
+    }
+    return records.awaitRecord(name, Long.class);
   }
 
   private void startSwaps(boolean shouldRepeat) {

@@ -1,5 +1,6 @@
 package io.flipstore.benchmarks.runner;
 
+import io.flipstore.benchmarks.runner.Topology.Node;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -57,6 +58,15 @@ record Step(Action action, int seconds, String label, String servers) {
     KILL_ALL,
     /** The servers of the first zone restart one by one, evenly spaced over the step. */
     ROLLING_RESTART,
+    /**
+     * The server is killed for good. This step and the next three end with the repair, or at their
+     * duration.
+     */
+    LOSE,
+    /** The server is killed, and starts at once with an empty disk. */
+    REPLACE,
+    DRAIN,
+    UNDRAIN,
     /** The shared link carries half of the load for the first second. */
     DIP;
 
@@ -71,6 +81,12 @@ record Step(Action action, int seconds, String label, String servers) {
 
   private static final Pattern SYNTAX =
       Pattern.compile("([a-z-]+)(?::([1-9][0-9]{0,5})(?::([^:]+)(?::(.+))?)?)?");
+
+  /** Returns those of {@code candidates} that its fault hits. */
+  List<Node> selectServers(List<Node> candidates, Settings settings) {
+    String pattern = servers.isEmpty() ? settings.getText("faulty_servers") : servers;
+    return candidates.stream().filter(node -> node.id().matches(pattern)).toList();
+  }
 
   static List<Step> parseSteps(List<String> texts) {
     List<Step> steps = texts.stream().map(Step::parseStep).toList();

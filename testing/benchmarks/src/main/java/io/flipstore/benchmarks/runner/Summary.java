@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class Summary {
   static final int MAX_LENGTH = 1500;
   private static final int MAX_SWAP_COUNT = 2;
-  private static final int MAX_NOTE_COUNT = 3;
+  private static final int MAX_NOTE_COUNT = 6;
   private static final int MAX_ERROR_LENGTH = 400;
   private static final String HEADER =
       "period seconds: worst p50 p90 p99 p99.9 ms, failed, requests/lookup, cross-zone";

@@ -4,6 +4,7 @@ import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.OverloadedException;
 import io.flipstore.client.UnavailableException;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.client.internal.retry.Dispatcher;
 import io.flipstore.client.internal.retry.Failures;
 import io.flipstore.client.internal.retry.Request;
@@ -34,6 +35,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -41,7 +43,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one client's dispatcher, connections and routing subscription on one event loop.
  *
- * <p>Callers hand over requests through a queue and wake the loop only if it is not already
+ * <p>While the loop waits for events, a caller takes its lock and sends a single lookup itself.
+ * Otherwise callers hand over requests through a queue and wake the loop only if it is not already
  * scheduled, so a burst shares one wake-up and one write per server. One timer serves all lookups.
  *
  * <p>Anything that is thrown on the loop, such as the application's {@link OutOfMemoryError}, may
@@ -51,7 +54,6 @@ import org.slf4j.LoggerFactory;
 final class IoWorker implements ConnectionListener {
   private static final int MAX_KEYS_PER_DRAIN = 512;
   private static final long STARTUP_POLL_MILLIS = 5;
-  private static final long TIMER_SLACK_NANOS = 50_000;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
 
   /** A routing source sends something at least four times in this time. */
@@ -64,7 +66,6 @@ final class IoWorker implements ConnectionListener {
   private final AtomicInteger pendingKeyCount = new AtomicInteger();
   private final CompletableFuture<@Nullable Void> startupResult = new CompletableFuture<>();
   private final Runnable drainTask = this::drainSubmissions;
-  private final Runnable timerTask = this::expireTimers;
   private volatile @Nullable String readinessFailure = "The client has no current routing yet";
   private final Runnable recoveryTask = this::runPeriodicTask;
   private final Consumer<Throwable> restartListener = this::recoverFromFailure;
@@ -84,8 +85,8 @@ final class IoWorker implements ConnectionListener {
   private final Dispatcher dispatcher;
   private final RoutingSubscription subscription;
   private final ReportSender reports;
-  private @Nullable Future<?> timer;
-  private long timerDeadlineNanos;
+  private final LoopTimer timer;
+  private final SubmissionRate submissionRate = new SubmissionRate(System.nanoTime());
   private boolean isStartPending = true;
   private boolean hasStarted;
   private boolean hasExtraSources;
@@ -97,13 +98,14 @@ final class IoWorker implements ConnectionListener {
     this.replacer = replacer;
     this.state = state;
     this.eventLoop = eventLoop;
+    timer = new LoopTimer(eventLoop, this::expireTimers);
     pool =
         new ConnectionPool(
             state.transport,
             eventLoop,
             this,
             SocketConnection::openConnection,
-            new SocketNetwork(eventLoop),
+            new SocketNetwork(eventLoop, EmbeddedClient.TRANSPORT),
             new SplittableRandom(),
             System.nanoTime());
     dispatcher =
@@ -171,6 +173,9 @@ final class IoWorker implements ConnectionListener {
     if (pendingKeyCount.addAndGet(request.keys.length) > limit) {
       rejectRequest(
           request, new OverloadedException("Pending lookups exceed max_pending_lookups " + limit));
+      return;
+    }
+    if (tryStartOnCallerThread(request)) {
       return;
     }
     try {
@@ -325,6 +330,38 @@ final class IoWorker implements ConnectionListener {
     }
   }
 
+  /** Sends a single lookup without a wake-up, if the event loop is waiting for events. */
+  private boolean tryStartOnCallerThread(Request<?> request) {
+    if (!(eventLoop instanceof RestartingEventLoop loop) || isDrainScheduled.get()) {
+      return false;
+    }
+    ReentrantLock lock = loop.stateLock;
+    if (lock.isLocked() || !lock.tryLock()) {
+      return false;
+    }
+    boolean needsTimer;
+    try {
+      long nowNanos = System.nanoTime();
+      if (!isRunning()
+          || !hasStarted
+          || submissionRate.isBurst(request.startNanos)
+          || !dispatcher.tryStartOnCallerThread(request, nowNanos)) {
+        return false;
+      }
+      needsTimer = !timer.expiresWithin(dispatcher.getNanosToNextTimer(nowNanos), nowNanos);
+      submissionRate.recordSend(System.nanoTime());
+    } catch (Throwable e) {
+      recordFailure(e);
+      return false; // The recovery fails the request, even if the dispatcher lacks it.
+    } finally {
+      lock.unlock();
+    }
+    if (needsTimer) {
+      scheduleDrain();
+    }
+    return true;
+  }
+
   private void scheduleDrain() {
     if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
       try {
@@ -457,7 +494,7 @@ final class IoWorker implements ConnectionListener {
   }
 
   private void stopTasks() {
-    cancelTimer();
+    timer.cancelTimer();
     if (eventLoop instanceof RestartingEventLoop loop) {
       loop.restartListeners.remove(restartListener);
     }
@@ -501,7 +538,6 @@ final class IoWorker implements ConnectionListener {
   private void expireTimers() {
     if (isRunning()) {
       try {
-        timer = null;
         dispatcher.expireTimers(System.nanoTime());
         finishEvent();
       } catch (Throwable e) {
@@ -523,21 +559,12 @@ final class IoWorker implements ConnectionListener {
     pool.flushOutput(System.nanoTime());
     long nowNanos = System.nanoTime();
     long delayNanos = dispatcher.getNanosToNextTimer(nowNanos);
-    if (delayNanos == Long.MAX_VALUE) {
-      // Cancelling costs far less than an unnecessary wake-up.
-      cancelTimer();
-    } else if (timer == null || timerDeadlineNanos - nowNanos > delayNanos + TIMER_SLACK_NANOS) {
-      cancelTimer();
-      timerDeadlineNanos = nowNanos + delayNanos;
-      timer = eventLoop.schedule(timerTask, delayNanos, TimeUnit.NANOSECONDS);
+    long firstTimerNanos = dispatcher.getFirstTimerNanos();
+    if (submissionRate.expectsSendWithin(firstTimerNanos, nowNanos)) {
+      // The next caller then finds a timer that serves its lookup, and need not wake the loop.
+      delayNanos = Math.min(delayNanos, firstTimerNanos);
     }
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel(false);
-      timer = null;
-    }
+    timer.setDelay(delayNanos, nowNanos);
   }
 
   private void pollStartup(Startup startup, long startNanos) {

@@ -57,7 +57,7 @@ final class ModelNetwork implements DatagramNetwork {
   }
 
   @Override
-  public void writeDatagram(InetSocketAddress address, byte[] bytes, int length) {
+  public void sendDatagram(InetSocketAddress address, byte[] bytes, int length) {
     ModelServer server = model.servers.get(address.getPort() - 1);
     Session session = findSession(server, bytes);
     int lookupCount = session == null ? 0 : openLookups(session, bytes, length).size();
@@ -76,9 +76,6 @@ final class ModelNetwork implements DatagramNetwork {
                   () -> handleRequest(server, copy)));
     }
   }
-
-  @Override
-  public void flushDatagrams() {}
 
   @Override
   public void resolveAddresses(

@@ -23,6 +23,9 @@ public final class Backend<T extends TimerQueue.Entry> {
 
   public final Endpoint endpoint;
 
+  /** Whether the client's last late answers all came from this server. */
+  public boolean hasLastLateAnswers;
+
   private final SendWindow<T> interactiveWindow;
   private final SendWindow<T> batchWindow;
   private final SendWindow<T> largeValueWindow;
@@ -66,8 +69,9 @@ public final class Backend<T extends TimerQueue.Entry> {
     return isLosing;
   }
 
-  public boolean hasLostRecently(long nowNanos) {
-    return nowNanos - lastLossNanos < LOSS_MEMORY_NANOS;
+  /** Returns whether there is evidence that it is slower than the other servers. */
+  public boolean isSuspected(long nowNanos) {
+    return hasLastLateAnswers || nowNanos - lastLossNanos < LOSS_MEMORY_NANOS;
   }
 
   /** Records that it answered a lookup first, and before a hedge was due. */

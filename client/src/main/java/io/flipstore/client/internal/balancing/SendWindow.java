@@ -66,6 +66,10 @@ public final class SendWindow<T extends TimerQueue.Entry> extends TimerQueue.Ent
     return (long) (lookupCount / size * (double) lastLatencyNanos);
   }
 
+  public int getInFlightCount() {
+    return inFlightCount;
+  }
+
   public boolean isIdle() {
     return inFlightCount == 0;
   }

@@ -27,10 +27,8 @@ public interface DatagramNetwork {
   /** Returns the memory in which the kernel queues received datagrams, with their overhead. */
   int getReceiveBufferBytes();
 
-  /** Copies {@code bytes}, and sends them at the next {@link #flushDatagrams} at the latest. */
-  void writeDatagram(InetSocketAddress address, byte[] bytes, int length);
-
-  void flushDatagrams();
+  /** {@code bytes} is valid only during the call. */
+  void sendDatagram(InetSocketAddress address, byte[] bytes, int length);
 
   /** Resolves {@code HOST:PORT} texts in turn. An unknown host gives an unresolved address. */
   void resolveAddresses(List<String> addresses, ObjLongConsumer<List<InetSocketAddress>> callback);

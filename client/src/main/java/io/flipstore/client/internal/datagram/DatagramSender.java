@@ -79,7 +79,6 @@ final class DatagramSender {
         queue.isScheduled = false;
         scheduleQueue(queue);
       }
-      network.flushDatagrams();
     } finally {
       isFlushing = false;
     }
@@ -116,7 +115,7 @@ final class DatagramSender {
     packedLookups.clear();
     sentRequests.addRequest(request);
     path.listener.onSend(nowNanos);
-    network.writeDatagram(Objects.requireNonNull(path.socketAddress), datagram, length);
+    network.sendDatagram(Objects.requireNonNull(path.socketAddress), datagram, length);
   }
 
   /** Fills {@link #frames} and {@link #packedLookups}. Any lookup does the work of a ping. */

@@ -61,6 +61,10 @@ public final class DatagramTransport {
     resolveIfUnknown(path);
   }
 
+  public boolean hasQueuedFrames() {
+    return sender.hasQueuedFrames();
+  }
+
   public void flushRequests(long nowNanos) {
     sender.flushRequests(ticket, nowNanos);
   }

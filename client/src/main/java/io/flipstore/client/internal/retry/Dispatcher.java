@@ -80,7 +80,7 @@ public final class Dispatcher implements Router {
     this.listener = listener;
     this.pendingKeyCount = pendingKeyCount;
     routing = new RoutingView(pool, state);
-    sender = new LookupSender(pool, this);
+    sender = new LookupSender(pool, this, nowNanos);
     retries = new RetryPolicy(pool, sender, this, counters, nowNanos);
     cache = new CacheStage(pool.settings.cacheSize(), this, sender, counters);
     rerouteDelayNanos = pool.settings.failoverDelay().toNanos();
@@ -116,6 +116,34 @@ public final class Dispatcher implements Router {
     deadlines.addRequest(request);
     request.sheddingRank = pool.random.nextDouble();
     routeRequest(request, nowNanos);
+  }
+
+  /**
+   * Starts {@code request} on a thread that holds the loop's lock, and returns false, with no
+   * change, if the loop must start it. It completes no future and uses no connection.
+   */
+  public boolean tryStartOnCallerThread(Request<?> request, long nowNanos) {
+    TableView table = routing.isCurrent() ? routing.findTable(request.table) : null;
+    if (table == null
+        || request.keys.length != 1
+        || request.observer != null
+        || table.selectVersion(request.minVersion) == null
+        || !pool.isReadyForDatagram()) {
+      return false;
+    }
+    sender.isCallerThread = true;
+    try {
+      startRequest(request, nowNanos);
+    } finally {
+      sender.isCallerThread = false;
+    }
+    pool.flushDatagrams(nowNanos);
+    return true;
+  }
+
+  /** Returns the time after which a lookup at a server that is not suspected needs a timer. */
+  public long getFirstTimerNanos() {
+    return retries.getUnsuspectedCheckNanos();
   }
 
   public void handleAnswer(LookupFrame frame, byte @Nullable [] value, long nowNanos) {

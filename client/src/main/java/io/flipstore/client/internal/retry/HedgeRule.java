@@ -66,8 +66,12 @@ final class HedgeRule {
       backend.recordTimelyAnswer();
     } else if (attempt.isLatencySample && attempt.previous == null) {
       lateAnswerCount = backend == lastLateBackend ? lateAnswerCount + 1 : 1;
+      if (lastLateBackend != null) {
+        lastLateBackend.hasLastLateAnswers = false;
+      }
       lastLateBackend = backend;
       if (lateAnswerCount >= SUSPICIOUS_LATE_ANSWERS) {
+        backend.hasLastLateAnswers = true;
         // A suspected server must not define the normal latency.
         return;
       }
@@ -122,10 +126,7 @@ final class HedgeRule {
 
   private long selectDelayNanos(Attempt attempt, long nowNanos) {
     Backend<KeyLookup> backend = attempt.window.backend;
-    boolean isSuspected =
-        backend.hasLostRecently(nowNanos)
-            || (backend == lastLateBackend && lateAnswerCount >= SUSPICIOUS_LATE_ANSWERS);
-    if (!isSuspected || attempt.lookup.tokenCount > 0) {
+    if (!backend.isSuspected(nowNanos) || attempt.lookup.tokenCount > 0) {
       return budget.scaleDelay(delay.getUnsuspectedNanos());
     }
     if (backend.isLosing()) {

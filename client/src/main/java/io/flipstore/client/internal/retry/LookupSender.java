@@ -47,9 +47,16 @@ final class LookupSender {
   /** The lookups whose last attempt is not yet late, in the order of sending. */
   final TimerQueue<KeyLookup> sentLookups = new TimerQueue<>();
 
+  /** Only the lookups that were sent up to this time may need a hedge before the usual delay. */
+  long earlyCheckNanos;
+
+  /** Whether {@link Dispatcher#tryStartOnCallerThread} is running. */
+  boolean isCallerThread;
+
   final IsolationDetector isolation;
 
   private final Router router;
+  private final long defaultTimeoutNanos;
   private final ReplicaSelector<KeyLookup> selector;
   private final TimerQueue<Attempt> slotHolders = new TimerQueue<>();
   private final TimerQueue<KeyLookup> unroutableLookups = new TimerQueue<>();
@@ -64,7 +71,9 @@ final class LookupSender {
   /** Whether a server has refused a call in this period of shedding. */
   private boolean hasRefusal;
 
-  LookupSender(ConnectionPool pool, Router router) {
+  LookupSender(ConnectionPool pool, Router router, long nowNanos) {
+    defaultTimeoutNanos = pool.settings.timeout().toNanos();
+    earlyCheckNanos = nowNanos;
     this.router = router;
     isolation = new IsolationDetector(pool);
     selector = new ReplicaSelector<>(pool);
@@ -232,7 +241,14 @@ final class LookupSender {
    */
   boolean routeLookup(KeyLookup lookup, TableView table, long nowNanos) {
     Backend<KeyLookup> backend = selectReplica(lookup, table, nowNanos);
-    if (backend != null && isolation.isIsolated(nowNanos)) {
+    boolean isIsolated = backend != null && isolation.isIsolated(nowNanos);
+    if (isCallerThread
+        && backend != null
+        && (isIsolated || lookup.needsConnection || !backend.endpoint.usesDatagrams())) {
+      nextSlices.startTimer(lookup, nowNanos - SLICE_INTERVAL_NANOS); // It needs the event loop.
+      return true;
+    }
+    if (backend != null && isIsolated) {
       backend.endpoint.pingIfIdle(nowNanos);
       backend = null;
     }
@@ -263,6 +279,12 @@ final class LookupSender {
     window.acquireSlot(nowNanos);
     slotHolders.startTimer(attempt, nowNanos);
     sentLookups.startTimer(lookup, nowNanos);
+    if (attempt.previous != null
+        || lookup.lane != Lane.INTERACTIVE
+        || backend.isSuspected(nowNanos)
+        || lookup.request.getRemainingNanos(nowNanos) < defaultTimeoutNanos / 4) {
+      earlyCheckNanos = nowNanos;
+    }
     backend.endpoint.writeLookup(attempt, lookup.needsConnection, nowNanos);
   }
 
@@ -343,6 +365,7 @@ final class LookupSender {
     if (best == null && lookup.inFlightCount > 0) {
       // Only its duplicate waited here. The attempts in flight may still be answered.
       sentLookups.startTimer(lookup, nowNanos);
+      earlyCheckNanos = nowNanos;
       return true;
     }
     if (best == null || !current.endpoint.isUsable()) {

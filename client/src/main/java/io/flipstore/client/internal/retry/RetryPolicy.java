@@ -69,6 +69,9 @@ final class RetryPolicy {
     if (outcome == Attempt.Outcome.FIRST_ANSWER || outcome == Attempt.Outcome.LATE_ANSWER) {
       sender.recordAnswer(attempt, nowNanos);
       rule.recordAnswer(attempt, nowNanos);
+      if (attempt.window.backend.isSuspected(nowNanos) && attempt.window.getInFlightCount() > 1) {
+        sender.earlyCheckNanos = nowNanos;
+      }
       if (outcome == Attempt.Outcome.FIRST_ANSWER) {
         recordWinner(attempt, nowNanos);
       } else if (lookup.request.hasTimedOut && !rule.isOvertaken(attempt)) {
@@ -131,8 +134,15 @@ final class RetryPolicy {
     }
   }
 
+  long getUnsuspectedCheckNanos() {
+    return Math.min(rule.delay.getUnsuspectedNanos(), maxCheckIntervalNanos);
+  }
+
+  /** Returns the delay of the oldest sent lookup. Most are answered without a timer's wake-up. */
   private long getFirstCheckNanos() {
-    return Math.min(rule.delay.getLosingNanos(), maxCheckIntervalNanos);
+    return sender.sentLookups.getRemainingNanos(0, sender.earlyCheckNanos) <= 0
+        ? Math.min(rule.delay.getLosingNanos(), maxCheckIntervalNanos)
+        : getUnsuspectedCheckNanos();
   }
 
   /** Returns the number of refunded tokens. */
@@ -145,6 +155,7 @@ final class RetryPolicy {
               loser, winner.window.backend, /* isAtRisk= */ true, nowNanos)) {
         loser.hasLost = true;
         loser.window.backend.recordLoss(nowNanos);
+        sender.earlyCheckNanos = nowNanos;
         loserCount++;
       }
     }

@@ -27,12 +27,11 @@ public final class RoutingView {
    * Adopts the client's newest routing, which any of its event loops may have received, and returns
    * whether it has changed.
    */
-  @SuppressWarnings("ReferenceEquality") // A change of the token's rights keeps the revision.
   public boolean tryRefresh(long nowNanos) {
-    Routing newest = state.routingLog.getRouting();
-    if (newest == routing) {
+    if (isCurrent()) {
       return false;
     }
+    Routing newest = state.routingLog.getRouting();
     if (!newest.servers().equals(routing.servers())
         || !newest.transferGroups().equals(routing.transferGroups())) {
       pool.applyRouting(newest, nowNanos);
@@ -42,6 +41,12 @@ public final class RoutingView {
         .values()
         .removeIf(table -> !table.routing.equals(newest.tables().get(table.routing.name())));
     return true;
+  }
+
+  /** Returns whether {@link #tryRefresh} would change nothing. */
+  @SuppressWarnings("ReferenceEquality") // A change of the token's rights keeps the revision.
+  public boolean isCurrent() {
+    return state.routingLog.getRouting() == routing;
   }
 
   /** Returns whether the routing would have the table {@code name} if it existed. */

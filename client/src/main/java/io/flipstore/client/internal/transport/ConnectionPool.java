@@ -379,9 +379,24 @@ public final class ConnectionPool {
     selector.close();
   }
 
+  /**
+   * Returns whether short lookups use datagrams for every server, as of the last maintenance, and
+   * no other frame waits to be sent.
+   */
+  public boolean isReadyForDatagram() {
+    return datagramServerCount == servers.size()
+        && !hasTableOfLongValues
+        && selector.hasTicket()
+        && !selector.getTransport().hasQueuedFrames();
+  }
+
+  public void flushDatagrams(long nowNanos) {
+    selector.flushRequests(nowNanos);
+  }
+
   /** Sends the frames that have been written, on both transports. */
   public void flushOutput(long nowNanos) {
-    selector.flushRequests(nowNanos);
+    flushDatagrams(nowNanos);
     for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
       connection.flushOutput();
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
@@ -26,8 +27,16 @@ public final class RestartingEventLoop extends SingleThreadIoEventLoop {
    */
   public final Set<Consumer<Throwable>> restartListeners = ConcurrentHashMap.newKeySet();
 
-  private RestartingEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory factory) {
-    super(group, executor, factory);
+  /**
+   * The loop holds this lock except while it waits for events. A thread that gets it may use the
+   * state that is confined to the loop, and so saves a wake-up. It must not use a Netty channel.
+   */
+  public final ReentrantLock stateLock;
+
+  private RestartingEventLoop(
+      IoEventLoopGroup group, Executor executor, IoHandlerFactory factory, ReentrantLock lock) {
+    super(group, executor, loop -> new LockingIoHandler(factory.newHandler(loop), lock));
+    stateLock = lock;
   }
 
   /** Creates event loops on daemon threads. */
@@ -36,7 +45,7 @@ public final class RestartingEventLoop extends SingleThreadIoEventLoop {
         threadCount, new DefaultThreadFactory(threadName, true), factory) {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... args) {
-        return new RestartingEventLoop(this, executor, handlers);
+        return new RestartingEventLoop(this, executor, handlers, new ReentrantLock());
       }
     };
   }
@@ -49,15 +58,34 @@ public final class RestartingEventLoop extends SingleThreadIoEventLoop {
         // Unlike the handler below, this may load classes and allocate.
         LockSupport.parkNanos(failure == null ? 0 : RESTART_DELAY_NANOS);
         if (failure != null) {
-          for (Consumer<Throwable> listener : restartListeners) {
-            listener.accept(failure);
-          }
+          notifyRestartListeners(failure);
         }
         super.run();
         return;
       } catch (Throwable e) {
         failure = e;
       }
+    }
+  }
+
+  @Override
+  protected boolean runAllTasks(long timeoutNanos) {
+    stateLock.lock();
+    try {
+      return super.runAllTasks(timeoutNanos);
+    } finally {
+      stateLock.unlock();
+    }
+  }
+
+  private void notifyRestartListeners(Throwable failure) {
+    stateLock.lock();
+    try {
+      for (Consumer<Throwable> listener : restartListeners) {
+        listener.accept(failure);
+      }
+    } finally {
+      stateLock.unlock();
     }
   }
 }

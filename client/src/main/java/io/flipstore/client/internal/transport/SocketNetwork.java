@@ -1,33 +1,25 @@
 package io.flipstore.client.internal.transport;
 
-import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.client.internal.datagram.DatagramNetwork;
-import io.flipstore.protocol.datagram.Datagrams;
 import io.flipstore.protocol.net.Transport;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramChannel;
-import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.PortUnreachableException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
@@ -35,78 +27,53 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The operating system's network: one unconnected UDP socket, whose source port never changes. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write is a lost datagram.
+@SuppressWarnings("FutureReturnValueIgnored") // A probe that fails reports nothing.
 public final class SocketNetwork implements DatagramNetwork {
-  /** The kernel caps this at {@code net.core.rmem_max}, and allocates it only while it is used. */
-  private static final int RECEIVE_BUFFER_BYTES = 2 << 20;
-
-  /** A longer datagram is cut to this length, which no valid one has. */
-  private static final int SLOT_BYTES = Datagrams.MAX_BYTES + 1;
-
-  private static final int SLOTS_PER_READ = 12;
-
-  /** Timers must not find a reply overdue that is already in the socket. */
-  private static final int MAX_READS_PER_CYCLE = 1024;
-
   /** Below the kernel's first retransmission, so that a probe is one packet. */
   private static final int PROBE_TIMEOUT_MILLIS = 900;
 
   private final EventLoop eventLoop;
-  private final byte[] received = new byte[SLOT_BYTES];
+  private final Transport transport;
   private @Nullable Receiver receiver;
-  private @Nullable Channel channel;
+  private @Nullable UdpSocket socket;
   private boolean isClosed;
 
-  public SocketNetwork(EventLoop eventLoop) {
+  /** {@code transport} is that of {@code eventLoop}. */
+  public SocketNetwork(EventLoop eventLoop, Transport transport) {
     this.eventLoop = eventLoop;
+    this.transport = transport;
   }
 
   @Override
   public void openSocket(Receiver newReceiver) {
     receiver = newReceiver;
-    if (isClosed || (channel != null && channel.isOpen())) {
+    if (isClosed || (socket != null && socket.isOpen())) {
       return;
     }
-    boolean isEpoll = EmbeddedClient.TRANSPORT == Transport.EPOLL;
     try {
-      DatagramChannel opened = createChannel();
-      opened
-          .config()
-          .setReceiveBufferSize(RECEIVE_BUFFER_BYTES)
-          .setRecvByteBufAllocator(
-              new FixedRecvByteBufAllocator(SLOT_BYTES * (isEpoll ? SLOTS_PER_READ : 1))
-                  .maxMessagesPerRead(MAX_READS_PER_CYCLE));
-      if (isEpoll) {
-        opened.config().setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, SLOT_BYTES);
-      }
-      opened.pipeline().addLast(new Handler());
-      eventLoop.register(opened);
-      opened.bind(new InetSocketAddress(0)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-      channel = opened;
-    } catch (ChannelException e) {
+      socket =
+          transport == Transport.EPOLL
+              ? new EpollUdpSocket(newReceiver)
+              : new NioUdpSocket(newReceiver);
+      socket.startSocket(eventLoop);
+    } catch (IOException | ChannelException e) {
       LoggerFactory.getLogger(SocketNetwork.class).debug("Cannot open a UDP socket", e);
     }
   }
 
   @Override
   public int getReceiveBufferBytes() {
-    return channel != null && channel.isOpen()
-        ? channel.config().getOption(ChannelOption.SO_RCVBUF)
-        : 0;
-  }
-
-  @Override
-  public void writeDatagram(InetSocketAddress address, byte[] bytes, int length) {
-    if (channel != null && channel.isActive()) {
-      ByteBuf content = channel.alloc().directBuffer(length).writeBytes(bytes, 0, length);
-      channel.write(new DatagramPacket(content, address), channel.voidPromise());
+    try {
+      return socket != null && socket.isOpen() ? socket.getReceiveBufferBytes() : 0;
+    } catch (IOException e) {
+      return 0;
     }
   }
 
   @Override
-  public void flushDatagrams() {
-    if (channel != null) {
-      channel.flush();
+  public void sendDatagram(InetSocketAddress address, byte[] bytes, int length) {
+    if (socket != null) {
+      socket.sendDatagram(address, bytes, length);
     }
   }
 
@@ -128,7 +95,7 @@ public final class SocketNetwork implements DatagramNetwork {
     ChannelFuture connected =
         new Bootstrap()
             .group(eventLoop)
-            .channel(EmbeddedClient.TRANSPORT.getSocketChannelClass())
+            .channel(transport.getSocketChannelClass())
             .disableResolver()
             .option(ChannelOption.SO_LINGER, 0)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, PROBE_TIMEOUT_MILLIS)
@@ -161,7 +128,7 @@ public final class SocketNetwork implements DatagramNetwork {
     Channel probe =
         new Bootstrap()
             .group(eventLoop)
-            .channelFactory((ChannelFactory<Channel>) SocketNetwork::createChannel)
+            .channelFactory((ChannelFactory<Channel>) this::createChannel)
             .disableResolver()
             .handler(new UdpProbeHandler(() -> runCallback(callback, true)))
             .connect(address)
@@ -172,15 +139,13 @@ public final class SocketNetwork implements DatagramNetwork {
   @Override
   public void close() {
     isClosed = true;
-    if (channel != null) {
-      channel.close();
+    if (socket != null) {
+      socket.close();
     }
   }
 
-  private static DatagramChannel createChannel() {
-    return EmbeddedClient.TRANSPORT == Transport.EPOLL
-        ? new EpollDatagramChannel()
-        : new NioDatagramChannel();
+  private DatagramChannel createChannel() {
+    return transport == Transport.EPOLL ? new EpollDatagramChannel() : new NioDatagramChannel();
   }
 
   private <T> void runCallback(ObjLongConsumer<T> callback, T result) {
@@ -224,28 +189,6 @@ public final class SocketNetwork implements DatagramNetwork {
       context.close();
       if (failure instanceof PortUnreachableException) {
         closedPortListener.run();
-      }
-    }
-  }
-
-  private final class Handler extends SimpleChannelInboundHandler<DatagramPacket> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-      int length = Math.min(SLOT_BYTES, packet.content().readableBytes());
-      packet.content().readBytes(received, 0, length);
-      Objects.requireNonNull(receiver).onDatagram(received, length, System.nanoTime());
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      Objects.requireNonNull(receiver).onReadComplete();
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-      // A firewall or a missing route fails the write of one datagram.
-      if (!(failure instanceof IOException)) {
-        Objects.requireNonNull(receiver).onFailure(failure);
       }
     }
   }

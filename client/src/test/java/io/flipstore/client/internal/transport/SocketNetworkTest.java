@@ -3,9 +3,9 @@ package io.flipstore.client.internal.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.client.internal.datagram.DatagramNetwork;
 import io.flipstore.protocol.datagram.Datagrams;
+import io.flipstore.protocol.net.Transport;
 import io.netty.channel.EventLoopGroup;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -19,16 +19,27 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(Transport.class)
 class SocketNetworkTest implements DatagramNetwork.Receiver {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
-  private final EventLoopGroup loops = EmbeddedClient.TRANSPORT.createEventLoopGroup(1, "test");
-  private final SocketNetwork network = new SocketNetwork(loops.next());
+  private final EventLoopGroup loops;
+  private final SocketNetwork network;
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+
+  SocketNetworkTest(Transport requested) {
+    Transport transport = requested.selectAvailable();
+    loops = RestartingEventLoop.createGroup(1, "test", transport.createIoHandlerFactory());
+    network = new SocketNetwork(loops.next(), transport);
+  }
 
   @BeforeEach
   void openSocket() {
@@ -46,20 +57,44 @@ class SocketNetworkTest implements DatagramNetwork.Receiver {
     try (DatagramSocket server = new DatagramSocket(0, LOOPBACK)) {
       server.setSoTimeout(30_000);
       loops.execute(() -> {
-        network.writeDatagram(
+        network.sendDatagram(
             new InetSocketAddress(LOOPBACK, server.getLocalPort()), new byte[100], 7);
-        network.flushDatagrams();
       });
       DatagramPacket request = new DatagramPacket(new byte[100], 100);
       server.receive(request);
       assertThat(request.getLength()).isEqualTo(7);
 
-      for (int length : new int[] {Datagrams.MAX_BYTES, 5000, 3}) {
+      for (int length : new int[] {Datagrams.MAX_BYTES, 0, 5000, 3}) {
         server.send(new DatagramPacket(new byte[length], length, request.getSocketAddress()));
       }
 
-      assertThat(List.of(takeEvent(), takeEvent(), takeEvent()))
-          .containsExactly(Datagrams.MAX_BYTES, Datagrams.MAX_BYTES + 1, 3);
+      assertThat(List.of(takeEvent(), takeEvent(), takeEvent(), takeEvent()))
+          .containsExactly(Datagrams.MAX_BYTES, 0, Datagrams.MAX_BYTES + 1, 3);
+    }
+  }
+
+  @Test
+  void holderOfTheLockSendsAndExcludesTheLoop() throws Exception {
+    ReentrantLock lock = ((RestartingEventLoop) loops.next()).stateLock;
+    loops.submit(() -> {}).sync();
+    try (DatagramSocket server = new DatagramSocket(0, LOOPBACK)) {
+      server.setSoTimeout(30_000);
+      lock.lock();
+      try {
+        Thread.currentThread().interrupt();
+        network.sendDatagram(
+            new InetSocketAddress(LOOPBACK, server.getLocalPort()), new byte[7], 7);
+        assertThat(Thread.interrupted()).isTrue();
+        DatagramPacket request = new DatagramPacket(new byte[100], 100);
+        server.receive(request);
+        server.send(request);
+        loops.execute(() -> events.add("task"));
+        await().atMost(Duration.ofMinutes(1)).until(lock::hasQueuedThreads);
+        assertThat(events).isEmpty();
+      } finally {
+        lock.unlock();
+      }
+      assertThat(List.of(takeEvent(), takeEvent())).containsExactlyInAnyOrder(7, "task");
     }
   }
 
@@ -111,7 +146,8 @@ class SocketNetworkTest implements DatagramNetwork.Receiver {
 
   @Override
   public void onDatagram(byte[] bytes, int length, long nowNanos) {
-    events.add(length);
+    events.add(
+        ((RestartingEventLoop) loops.next()).stateLock.isHeldByCurrentThread() ? length : -1);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.flipstore.client.internal.transport;
+import java.net.DatagramPacket;
 
 import io.flipstore.client.internal.datagram.DatagramNetwork;
 import io.flipstore.protocol.datagram.Datagrams;
@@ -22,8 +23,6 @@ import org.slf4j.LoggerFactory;
  * from any thread.
  */
 abstract class UdpSocket implements IoHandle {
-  private record UnsentDatagram(InetSocketAddress address, ByteBuffer bytes) {}
-
   /** The kernel caps this at {@code net.core.rmem_max}, and allocates it only while it is used. */
   static final int RECEIVE_BUFFER_BYTES = 2 << 20;
 
@@ -41,7 +40,7 @@ abstract class UdpSocket implements IoHandle {
   private final DatagramNetwork.Receiver receiver;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(SLOT_BYTES);
   private final byte[] received = new byte[SLOT_BYTES];
-  private final ArrayDeque<UnsentDatagram> unsentDatagrams = new ArrayDeque<>(1);
+  private final ArrayDeque<DatagramPacket> unsentDatagrams = new ArrayDeque<>(1);
   private @Nullable IoRegistration registration;
 
   UdpSocket(DatagramNetwork.Receiver receiver) {
@@ -90,7 +89,7 @@ abstract class UdpSocket implements IoHandle {
     }
     if (unsentDatagrams.size() < MAX_UNSENT_DATAGRAMS) {
       unsentDatagrams.add(
-          new UnsentDatagram(address, ByteBuffer.wrap(Arrays.copyOf(bytes, length))));
+          new DatagramPacket(Arrays.copyOf(bytes, length), length, address));
     }
     if (unsentDatagrams.size() == 1) {
       updateEvents();
@@ -141,8 +140,8 @@ abstract class UdpSocket implements IoHandle {
   }
 
   private void sendUnsentDatagrams() {
-    for (UnsentDatagram next; (next = unsentDatagrams.peek()) != null; unsentDatagrams.remove()) {
-      if (!trySendBytes(next.address, next.bytes.array(), next.bytes.limit())) {
+    for (DatagramPacket next; (next = unsentDatagrams.peek()) != null; unsentDatagrams.remove()) {
+      if (!trySendBytes((InetSocketAddress) next.getSocketAddress(), next.getData(), next.getLength())) {
         return;
       }
     }

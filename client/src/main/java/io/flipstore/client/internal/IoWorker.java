@@ -11,6 +11,7 @@ import io.flipstore.client.internal.retry.Request;
 import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.RoutingSubscription;
 import io.flipstore.client.internal.routing.Startup;
+import io.flipstore.client.internal.support.EventSpacing;
 import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.transport.Connection;
 import io.flipstore.client.internal.transport.ConnectionFailure;
@@ -56,6 +57,11 @@ final class IoWorker implements ConnectionListener {
   private static final long STARTUP_POLL_MILLIS = 5;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
 
+  // Calls this close together, once or on average, share wake-ups and packets if the loop sends
+  // them. See journal/client-cpu.md.
+  private static final long BURST_GAP_NANOS = 20_000;
+  private static final long BUSY_GAP_NANOS = 200_000;
+
   /** A routing source sends something at least four times in this time. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -86,7 +92,7 @@ final class IoWorker implements ConnectionListener {
   private final RoutingSubscription subscription;
   private final ReportSender reports;
   private final LoopTimer timer;
-  private final SubmissionRate submissionRate = new SubmissionRate(System.nanoTime());
+  private final EventSpacing callerSends = new EventSpacing(System.nanoTime());
   private boolean isStartPending = true;
   private boolean hasStarted;
   private boolean hasExtraSources;
@@ -332,11 +338,15 @@ final class IoWorker implements ConnectionListener {
 
   /** Sends a single lookup without a wake-up, if the event loop is waiting for events. */
   private boolean tryStartOnCallerThread(Request<?> request) {
-    if (!(eventLoop instanceof RestartingEventLoop loop) || isDrainScheduled.get()) {
+    if (!(eventLoop instanceof RestartingEventLoop loop)) {
       return false;
     }
+    loop.submissions.recordEvent(request.startNanos);
     ReentrantLock lock = loop.stateLock;
-    if (lock.isLocked() || !lock.tryLock()) {
+    if (loop.submissions.getMeanGapNanos() < BUSY_GAP_NANOS
+        || isDrainScheduled.get()
+        || lock.isLocked()
+        || !lock.tryLock()) {
       return false;
     }
     boolean needsTimer;
@@ -344,12 +354,12 @@ final class IoWorker implements ConnectionListener {
       long nowNanos = System.nanoTime();
       if (!isRunning()
           || !hasStarted
-          || submissionRate.isBurst(request.startNanos)
+          || callerSends.getNanosSinceEvent(request.startNanos) < BURST_GAP_NANOS
           || !dispatcher.tryStartOnCallerThread(request, nowNanos)) {
         return false;
       }
       needsTimer = !timer.expiresWithin(dispatcher.getNanosToNextTimer(nowNanos), nowNanos);
-      submissionRate.recordSend(System.nanoTime());
+      callerSends.recordEvent(System.nanoTime());
     } catch (Throwable e) {
       recordFailure(e);
       return false; // The recovery fails the request, even if the dispatcher lacks it.
@@ -560,7 +570,8 @@ final class IoWorker implements ConnectionListener {
     long nowNanos = System.nanoTime();
     long delayNanos = dispatcher.getNanosToNextTimer(nowNanos);
     long firstTimerNanos = dispatcher.getFirstTimerNanos();
-    if (submissionRate.expectsSendWithin(firstTimerNanos, nowNanos)) {
+    if (Math.max(callerSends.getMeanGapNanos(), callerSends.getNanosSinceEvent(nowNanos))
+        < firstTimerNanos) {
       // The next caller then finds a timer that serves its lookup, and need not wake the loop.
       delayNanos = Math.min(delayNanos, firstTimerNanos);
     }

@@ -59,7 +59,7 @@ final class ReportSender {
             : intervalNanos)) {
       reportedLookupCount = lookupCount;
       collectCounts(nowNanos);
-      if (lookupCount > 0) {
+      if (lookupCount > 0 && pool.mayOpenSpareConnection(nowNanos)) {
         connectCollector(nowNanos);
       }
       Connection collector = findCollector(nowNanos);
@@ -127,7 +127,8 @@ final class ReportSender {
   /** Keeps a connection to the preferred server, which datagrams would not give it. */
   private void connectCollector(long nowNanos) {
     pool.listEndpoints().stream()
-        .filter(endpoint -> endpoint.usesDatagrams() && !endpoint.isDown())
+        .filter(
+            endpoint -> endpoint.usesDatagrams() && !endpoint.isDown() && !endpoint.group.isDown())
         .min(Comparator.comparingLong(this::computeRank))
         .ifPresent(endpoint -> endpoint.acquireConnection(nowNanos));
   }

@@ -109,6 +109,7 @@ final class HedgeRule {
             && elapsedNanos > waitNanos / 3
             && lastAnsweredSendNanos - lookup.firstSentNanos > waitNanos / 2;
     if (attempt.isStraggler(nowNanos)
+        || attempt.endpoint.group.hasFailedSince(attempt.sentNanos)
         || (isOvertaken
             && (isAtRisk || attempt.getOverdueNanos(nowNanos) > 2 * delay.getUnsuspectedNanos()))) {
       return Verdict.LOST;

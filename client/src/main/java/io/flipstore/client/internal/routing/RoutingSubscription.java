@@ -330,7 +330,10 @@ public final class RoutingSubscription {
         .findFirst()
         .ifPresent(source -> startDownload(source, nowNanos));
     // After a timeout the whole zone may be cut off from the coordinators, so look in all zones.
-    addSources(SOURCE_COUNT, !hasTimedOut, nowNanos);
+    addSources(1, !hasTimedOut, nowNanos);
+    if (hasTimedOut || pool.mayOpenSpareConnection(nowNanos)) {
+      addSources(SOURCE_COUNT, !hasTimedOut, nowNanos);
+    }
   }
 
   private void addSources(int targetCount, boolean prefersEstablished, long nowNanos) {
@@ -347,6 +350,7 @@ public final class RoutingSubscription {
     candidates.sort(
         Comparator.<Endpoint, Boolean>comparing(rejectedEndpoints::contains)
             .thenComparing(endpoint -> endpoint.state != ServerState.SERVING)
+            .thenComparing(endpoint -> endpoint.group.isDown())
             .thenComparing(endpoint ->
                 endpoint.getReplyWaitNanos(nowNanos) > pool.settings.failoverDelay().toNanos())
             .thenComparing(

@@ -44,6 +44,7 @@ public final class ConnectionPool {
   /** Silent servers get a connection only while fewer handshakes than this are in progress. */
   private static final int MAX_CHECK_HANDSHAKES = 2;
 
+  private static final long MAX_SPARE_DELAY_NANOS = MILLISECONDS.toNanos(8000);
   private static final long MIN_UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(450);
 
   /** Outlasts four retransmissions, so that a congested link does not cause reconnects. */
@@ -95,6 +96,7 @@ public final class ConnectionPool {
   private List<Endpoint> endpoints = List.of();
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
   private long lastInputNanos;
+  private long spareConnectionNanos;
   private int handshakeLimit;
   private int checkHandshakeCount;
   private long lastHandshakeNanos;
@@ -116,6 +118,7 @@ public final class ConnectionPool {
     this.listener = listener;
     this.connectionFactory = connectionFactory;
     this.random = random;
+    spareConnectionNanos = nowNanos;
     fallbackSeed = random.nextLong();
     availableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
     unavailableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
@@ -245,6 +248,21 @@ public final class ConnectionPool {
   /** Returns whether the client does not know yet if datagrams reach the servers. */
   public boolean isSelectingTransport() {
     return selector.isDeciding();
+  }
+
+  /**
+   * Returns whether a connection that no lookup needs may be opened. A zone's loss closes those of
+   * all its clients at once, and their handshakes would compete with the failover of the lookups.
+   */
+  public boolean mayOpenSpareConnection(long nowNanos) {
+    return datagramServerCount == 0 || nowNanos - spareConnectionNanos >= 0;
+  }
+
+  void recordLostConnection(long nowNanos) {
+    if (mayOpenSpareConnection(nowNanos)) {
+      spareConnectionNanos =
+          nowNanos + random.nextLong(MAX_SPARE_DELAY_NANOS / 4, MAX_SPARE_DELAY_NANOS);
+    }
   }
 
   /** Returns whether a connection for a {@link FallbackCheck} may start in this maintenance. */

@@ -400,6 +400,7 @@ public final class Endpoint {
     }
     DatagramLink usable = findUsableLink();
     if (usable != null && failure.isReset()) {
+      pool.recordLostConnection(nowNanos);
       pool.selector.portProber.probeAfterReset(usable);
     }
     if (needsReconnect() || (!isRemoved && !isReconnectScheduled && needsPreconnection())) {

@@ -33,6 +33,11 @@ public final class GroupHealth {
     return failedEndpoints.size() == MAX_FAILED_SERVERS;
   }
 
+  /** Returns whether it is down, and was not yet at {@code nanos}. */
+  public boolean hasFailedSince(long nanos) {
+    return isDown() && downSinceNanos - nanos > 0;
+  }
+
   /**
    * Returns the share of lookups that still avoid the group after it was down. It falls to 0 over
    * the length of the outage, up to a limit, because restarted servers are slow at first.

@@ -18,6 +18,12 @@ public final class SharedThreads {
   /** Decodes routing updates, in the order of their arrival. */
   public static final Executor ROUTING_EXECUTOR = createExecutor(1, "flipstore-client-routing");
 
+  /** Verifies certificates and agrees on keys, which would delay the lookups of an event loop. */
+  static final Executor HANDSHAKE_EXECUTOR =
+      createExecutor(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+          "flipstore-client-handshake");
+
   static final AddressResolver RESOLVER = new AddressResolver(Addresses::resolveAddress);
 
   private static final String EVENT_LOOP_NAME = "flipstore-client-io";

@@ -443,7 +443,11 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
         SslContext tls = pool.state.credentials.getSslContext();
         if (tls != null) {
           SslHandler sslHandler =
-              tls.newHandler(created.alloc(), address.getHostString(), address.getPort());
+              tls.newHandler(
+                  created.alloc(),
+                  address.getHostString(),
+                  address.getPort(),
+                  SharedThreads.HANDSHAKE_EXECUTOR);
           sslHandler.setHandshakeTimeoutMillis(0); // Endpoint has the timeout.
           created.pipeline().addLast(sslHandler);
         }

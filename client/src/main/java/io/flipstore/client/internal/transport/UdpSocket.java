@@ -1,5 +1,4 @@
 package io.flipstore.client.internal.transport;
-import java.net.DatagramPacket;
 
 import io.flipstore.client.internal.datagram.DatagramNetwork;
 import io.flipstore.protocol.datagram.Datagrams;
@@ -10,6 +9,7 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -88,8 +88,7 @@ abstract class UdpSocket implements IoHandle {
       return;
     }
     if (unsentDatagrams.size() < MAX_UNSENT_DATAGRAMS) {
-      unsentDatagrams.add(
-          new DatagramPacket(Arrays.copyOf(bytes, length), length, address));
+      unsentDatagrams.add(new DatagramPacket(Arrays.copyOf(bytes, length), length, address));
     }
     if (unsentDatagrams.size() == 1) {
       updateEvents();
@@ -141,7 +140,8 @@ abstract class UdpSocket implements IoHandle {
 
   private void sendUnsentDatagrams() {
     for (DatagramPacket next; (next = unsentDatagrams.peek()) != null; unsentDatagrams.remove()) {
-      if (!trySendBytes((InetSocketAddress) next.getSocketAddress(), next.getData(), next.getLength())) {
+      if (!trySendBytes(
+          (InetSocketAddress) next.getSocketAddress(), next.getData(), next.getLength())) {
         return;
       }
     }

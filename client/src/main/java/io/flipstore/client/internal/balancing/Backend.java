@@ -30,6 +30,7 @@ public final class Backend<T extends TimerQueue.Entry> {
   private final SendWindow<T> batchWindow;
   private final SendWindow<T> largeValueWindow;
   private boolean isLosing;
+  private boolean hasAnsweredSinceLoss;
   private long firstLossNanos;
   private long lastLossNanos;
 
@@ -56,10 +57,11 @@ public final class Backend<T extends TimerQueue.Entry> {
 
   /** Records that another replica answered a lookup that this one got first. */
   public void recordLoss(long nowNanos) {
-    if (!isLosing) {
-      isLosing = true;
+    if (!isLosing || hasAnsweredSinceLoss) {
       firstLossNanos = nowNanos;
     }
+    isLosing = true;
+    hasAnsweredSinceLoss = false;
     lastLossNanos = nowNanos;
     endpoint.recordLostRace(nowNanos);
   }
@@ -74,6 +76,13 @@ public final class Backend<T extends TimerQueue.Entry> {
     return hasLastLateAnswers || nowNanos - lastLossNanos < LOSS_MEMORY_NANOS;
   }
 
+  /**
+   * Records that it answered a lookup first. Losses with such answers between them are no series.
+   */
+  public void recordFirstAnswer(long sentNanos) {
+    hasAnsweredSinceLoss |= sentNanos - lastLossNanos > 0;
+  }
+
   /** Records that it answered a lookup first, and before a hedge was due. */
   public void recordTimelyAnswer() {
     isLosing = false;
@@ -81,7 +90,7 @@ public final class Backend<T extends TimerQueue.Entry> {
 
   /**
    * Returns whether it has sent nothing since its last loss, or that loss is recent: a server is
-   * avoided for twice as long as it has been losing. That suits busy and sparse clients alike.
+   * avoided for twice as long as it has lost every race. That suits busy and sparse clients alike.
    */
   public boolean isEjected(long nowNanos) {
     return isLosing

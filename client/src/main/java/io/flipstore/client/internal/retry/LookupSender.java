@@ -151,7 +151,7 @@ final class LookupSender {
             ? attempt.window.predictNanos(request.unansweredCount)
                 > request.getRemainingNanos(nowNanos) / 3
             : request.hasWaitedLong(nowNanos);
-    if (attempt.lane == Lane.BATCH && !isLate) {
+    if (attempt.lane == Lane.BATCH && !isLate && !isShedding(request, nowNanos)) {
       return BATCH_TARGET_NANOS;
     }
     if (attempt.lane == Lane.LARGE_VALUE

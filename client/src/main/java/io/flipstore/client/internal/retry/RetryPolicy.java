@@ -73,6 +73,7 @@ final class RetryPolicy {
         sender.earlyCheckNanos = nowNanos;
       }
       if (outcome == Attempt.Outcome.FIRST_ANSWER) {
+        attempt.window.backend.recordFirstAnswer(attempt.sentNanos);
         recordWinner(attempt, nowNanos);
       } else if (lookup.request.hasTimedOut && !rule.isOvertaken(attempt)) {
         budget.recordExpiredAnswer(nowNanos);

@@ -5,6 +5,29 @@ One machine cannot answer these, because its generator saturates first.
 1. With one server per machine, which rate does the fleet carry, and does it shed the excess and recover?
 2. Why did a client machine stall for 2 s when a zone was killed? The load processes now log their pauses, and each host its CPU time per second.
 
+The second is answered in [the client's entry](client-cpu.md). The first follows.
+
+## c6c9975f
+The scenario `full-size-large-servers`: 2 billion keys, TLS and 2,000 clients on 45 four-core machines. Steal time was 15 to 22% on average, and up to 69% on single machines. Each row is one run, and no answer was wrong.
+
+| Load | Typical p50 / p90 / p99, ms | Failed | Cross-zone | Server loops; idle | Client machines idle |
+|---|---|---|---|---|---|
+| Echo, 500,000/s | 4.48 / 12.3 / 35.1 | 0 | | 5%; 52% | 36% |
+| 500,000/s | 4.70 / 11.3 / 23.9 | 0 | 16% | 15%; 41% | 27% |
+| The same, in a swap of 133 s | 4.48 / 12.2 / 27.9 | 0.004% | 16% | 14%; 34% | 27% |
+| 1 million/s | 7.90 / 18.2 / 34.6 | 0 | 20% | 19%; 32% | 21% |
+| 1.5 million/s | 10.2 / 21.9 / 40.4 | 0 | 13% | 23%; 32% | 18% |
+| 2 million/s, a later run | 18.9 / 38.9 / 75.3 | 0.55% | 17% | 24%; 29% | 12% |
+| 2.4 million/s | 25.3 / 51.7 / 88.1 | 1.5% | 16% | 26%; 28% | 10% |
+| Echo, 2 million/s | 7.42 / 40.2 / 208 | 2.0% | | 9%; 39% | |
+| 2 million/s, every single lookup sent by its caller | 26.0 / 79.4 / 191 | 1.5% | 22% | 24%; 26% | |
+| The same, in a swap of 149 s | 35.6 / 125 / 590 | 3.6% | 25% | 23%; 21% | |
+
+- **The client machines break first.** Five times the load costs the servers' loops 1.7 times the CPU time, because packets then share wake-ups. Nearly all failures were `OverloadedException`, and no server dropped a datagram.
+  So the servers' own limit is not found, and needs larger client machines.
+- With one JVM per machine, compilers took 1.4% of the server cores in the swap, against 8.6% with five, and the swap raised p99 by 1.17 times.
+- At 2 million/s the swap downloaded 338 GB in place of 304, and half of the servers were still downloading 85 s after the last table went live.
+
 ## Questions for the second cluster, with 300 servers
 3. Do datagrams still win when the transports alternate three times on the same machines?
 4. Do a moving hot key and a small table of absent keys keep the p99 within 1.25 times that of even traffic, through a swap?

@@ -29,13 +29,13 @@ Half of what remains is the kernel: the packet, and the wake-ups of the server a
 
 ## Why a zone's loss failed lookups
 Load processes logged their pauses and deoptimizations, and each machine its CPU time per second. No pause was over 150 ms, so the collector, our first guess, is not the cause.
-In two runs, nearly all failures were on two machines with 40 to 65% steal time. On every machine of the zone, user time doubled for three seconds, and again when the routing marked the servers as unavailable.
+In two runs, nearly all failures were on a few machines with 40 to 65% steal time. On every machine of the zone, user time doubled for three seconds, and again when the routing marked the servers as unavailable.
 
 | Extra work in the first 2 s, for 22 clients in a local profile | CPU ms | Change |
 |---|---|---|
-| TLS connections, first to dead servers and then to live ones | 390 | A dead group gets no connection. One routing source is replaced at once, and the other two connections after 2 to 8 s. Certificates are verified on another thread. |
+| TLS connections, first to dead servers and then to live ones | 370 | A dead group gets no connection. One routing source is replaced at once, and the other two connections after 2 to 8 s. Certificates are verified on another thread. |
 | Port probes | 130 | None |
-| The rest of the I/O threads, in code that had lost its compilation | 230 | None |
+| The rest of the I/O threads, in code that had lost its compilation | 250 | None |
 | Compilers | 580 | None |
 
 A rehearsal of faults at the start, against the deoptimizations, was not built. About 70 places discarded compiled code, and half of them were in Netty and the JDK, such as the first growth of a `PriorityQueue`.

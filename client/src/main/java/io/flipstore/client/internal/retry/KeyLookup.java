@@ -50,7 +50,7 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   /** The duplicates that the {@link RetryBudget} has charged for it. */
   int tokenCount;
 
-  /** Since when the {@link SilenceRule} has found no replica left, or null if it has not. */
+  /** Since when the {@link FailureDetector} has found no replica left, or null if it has not. */
   @Nullable Long noReplicaSinceNanos;
 
   @Nullable ErrorCode lastErrorCode;

@@ -24,8 +24,8 @@ final class RetryPolicy {
   private final Router router;
   private final LookupCounters counters;
   private final RetryBudget budget;
-  private final HedgeRule rule;
-  private final SilenceRule silence;
+  private final HedgePolicy hedgePolicy;
+  private final FailureDetector failureDetector;
   private final long failoverNanos;
   private final long maxCheckIntervalNanos;
 
@@ -42,23 +42,23 @@ final class RetryPolicy {
       LookupCounters counters,
       long nowNanos) {
     ClientSettings settings = pool.settings;
-    silence = new SilenceRule(pool, sender);
+    failureDetector = new FailureDetector(pool, sender);
     lastDuplicateNanos = nowNanos;
     this.sender = sender;
     this.router = router;
     this.counters = counters;
     budget = new RetryBudget(settings.hedgeBudget(), nowNanos);
-    rule = new HedgeRule(settings, budget, nowNanos);
+    hedgePolicy = new HedgePolicy(settings, budget, nowNanos);
     failoverNanos = settings.failoverDelay().toNanos();
     maxCheckIntervalNanos = Math.max(MIN_CHECK_INTERVAL_NANOS, settings.timeout().toNanos() / 32);
   }
 
   long getHedgeDelayNanos() {
-    return rule.delay.getNanos();
+    return hedgePolicy.delay.getNanos();
   }
 
   long getUsualLatencyNanos() {
-    return rule.delay.getUsualLatencyNanos();
+    return hedgePolicy.delay.getUsualLatencyNanos();
   }
 
   /** Ends {@code attempt}, and replaces it if its lookup has no other. Every attempt ends here. */
@@ -68,14 +68,14 @@ final class RetryPolicy {
     lookup.inFlightCount -= attempt.isSuperseded ? 0 : 1;
     if (outcome == Attempt.Outcome.FIRST_ANSWER || outcome == Attempt.Outcome.LATE_ANSWER) {
       sender.recordAnswer(attempt, nowNanos);
-      rule.recordAnswer(attempt, nowNanos);
+      hedgePolicy.recordAnswer(attempt, nowNanos);
       if (attempt.window.backend.isSuspected(nowNanos) && attempt.window.getInFlightCount() > 1) {
         sender.earlyCheckNanos = nowNanos;
       }
       if (outcome == Attempt.Outcome.FIRST_ANSWER) {
         attempt.window.backend.recordFirstAnswer(attempt.sentNanos);
         recordWinner(attempt, nowNanos);
-      } else if (lookup.request.hasTimedOut && !rule.isOvertaken(attempt)) {
+      } else if (lookup.request.hasTimedOut && !hedgePolicy.isOvertaken(attempt)) {
         budget.recordExpiredAnswer(nowNanos);
         hasExpiredAnswerSinceDuplicate = true;
       }
@@ -136,13 +136,13 @@ final class RetryPolicy {
   }
 
   long getUnsuspectedCheckNanos() {
-    return Math.min(rule.delay.getUnsuspectedNanos(), maxCheckIntervalNanos);
+    return Math.min(hedgePolicy.delay.getUnsuspectedNanos(), maxCheckIntervalNanos);
   }
 
   /** Returns the delay of the oldest sent lookup. Most are answered without a timer's wake-up. */
   private long getFirstCheckNanos() {
     return sender.sentLookups.getRemainingNanos(0, sender.earlyCheckNanos) <= 0
-        ? Math.min(rule.delay.getLosingNanos(), maxCheckIntervalNanos)
+        ? Math.min(hedgePolicy.delay.getLosingNanos(), maxCheckIntervalNanos)
         : getUnsuspectedCheckNanos();
   }
 
@@ -187,7 +187,7 @@ final class RetryPolicy {
 
   private void checkLookup(KeyLookup lookup, long nowNanos) {
     Attempt attempt = Objects.requireNonNull(lookup.lastAttempt);
-    long nanosUntilHedge = rule.getNanosUntilLate(attempt, nowNanos);
+    long nanosUntilHedge = hedgePolicy.getNanosUntilLate(attempt, nowNanos);
     // The interval grows with the wait, so that a backlog costs little CPU time.
     long intervalNanos =
         Math.min(maxCheckIntervalNanos, MIN_CHECK_INTERVAL_NANOS + nowNanos - attempt.sentNanos);
@@ -210,11 +210,13 @@ final class RetryPolicy {
   }
 
   private void checkSilence(KeyLookup lookup, long nowNanos) {
-    silence.probePorts(lookup, rule.delay, nowNanos);
-    silence.pingHedgedServers(lookup, nowNanos);
+    failureDetector.probePorts(lookup, hedgePolicy.delay, nowNanos);
+    failureDetector.pingHedgedServers(lookup, nowNanos);
     TableView table =
-        silence.isUnanswered(lookup, nowNanos) ? router.findTableOrReroute(lookup, nowNanos) : null;
-    if (table == null || !silence.probeReplicas(lookup, table, nowNanos)) {
+        failureDetector.isUnanswered(lookup, nowNanos)
+            ? router.findTableOrReroute(lookup, nowNanos)
+            : null;
+    if (table == null || !failureDetector.probeReplicas(lookup, table, nowNanos)) {
       lookup.noReplicaSinceNanos = null;
     } else if (lookup.noReplicaSinceNanos == null) {
       // After a pause of this process, servers look silent until the loop has read its sockets.
@@ -244,12 +246,13 @@ final class RetryPolicy {
     if (isProbeDue || isSilenceUntested(attempt, nowNanos)) {
       budget.restoreToken(nowNanos);
     }
-    HedgeRule.Verdict verdict = rule.judgeAttempt(attempt, nowNanos);
-    boolean isLost = verdict == HedgeRule.Verdict.LOST;
+    HedgePolicy.AttemptStatus status = hedgePolicy.classifyAttempt(attempt, nowNanos);
+    boolean isLost = status == HedgePolicy.AttemptStatus.LOST;
     boolean isDue =
         isLost
             || isProbeDue
-            || (verdict == HedgeRule.Verdict.LATE && budget.hasToken(lookup.tokenCount, nowNanos));
+            || (status == HedgePolicy.AttemptStatus.LATE
+                && budget.hasToken(lookup.tokenCount, nowNanos));
     // Behind a network partition, the replicas that have not refused the version never reply.
     boolean isSuccessorDue =
         lookup.successorVersion != 0 && nowNanos - attempt.sentNanos > failoverNanos;
@@ -292,8 +295,8 @@ final class RetryPolicy {
    * since. The queue that emptied its budget does not explain that.
    */
   private boolean isSilenceUntested(Attempt attempt, long nowNanos) {
-    return !rule.hasAnswerSince(attempt.lookup.firstSentNanos)
-        && rule.hasAnswerSince(lastDuplicateNanos)
+    return !hedgePolicy.hasAnswerSince(attempt.lookup.firstSentNanos)
+        && hedgePolicy.hasAnswerSince(lastDuplicateNanos)
         && attempt.isAtRisk(nowNanos)
         && sender.hasManyLookupsSinceAnswer();
   }

@@ -329,14 +329,18 @@ public final class ConnectionPool {
   /** Runs each endpoint's periodic checks and returns the number of established connections. */
   public int maintainConnections(long nowNanos) {
     int establishedCount = 0;
-    checkHandshakeCount = (int) endpoints.stream().filter(Endpoint::hasPendingConnection).count();
+    checkHandshakeCount =
+        (int)
+            endpoints.stream()
+                .filter(endpoint -> endpoint.maintainer.hasPendingConnection())
+                .count();
     selector.maintainTransport(nowNanos);
     groupsByName.values().forEach(group -> group.pingIfDown(random, nowNanos));
     datagramServerCount = (int) selector.getLinks().stream().filter(DatagramLink::isUsable).count();
     fallbackServerCount =
         selector.isDeciding() ? 0 : selector.getLinks().size() - datagramServerCount;
     for (Endpoint endpoint : endpoints) {
-      endpoint.maintainConnection(nowNanos);
+      endpoint.maintainer.maintainConnection(nowNanos);
       establishedCount += endpoint.isEstablished() ? 1 : 0;
     }
     hasEstablishedConnection = establishedCount > 0;
@@ -357,7 +361,7 @@ public final class ConnectionPool {
     for (Endpoint endpoint : endpoints) {
       if (handshakeCount < maxHandshakeCount
           && endpoint.isStandby == isStandby
-          && endpoint.tryPreconnect(nowNanos)) {
+          && endpoint.maintainer.tryPreconnect(nowNanos)) {
         handshakeCount++;
       }
     }
@@ -367,7 +371,9 @@ public final class ConnectionPool {
   public boolean isPreconnecting() {
     return endpoints.stream()
         .anyMatch(endpoint ->
-            endpoint.isConnecting() && !endpoint.isStandby && endpoint.needsPreconnection());
+            endpoint.isConnecting()
+                && !endpoint.isStandby
+                && endpoint.maintainer.needsPreconnection());
   }
 
   /**

@@ -116,7 +116,8 @@ final class DatagramLink implements DatagramPath.Listener {
     long waitNanos = getSilenceNanos(nowNanos);
     if ((waitNanos > selector.getUnexplainedSilenceNanos() || endpoint.isDown() || isGoingAway)
         && nowNanos - lastSendNanos
-            > Math.min(waitNanos / 2, endpoint.getMaxBackoffNanos()) + pool.unresponsiveNanos / 2) {
+            > Math.min(waitNanos / 2, endpoint.maintainer.getMaxBackoffNanos())
+                + pool.unresponsiveNanos / 2) {
       if (!isProbeQueued && endpoint.state == ServerState.SERVING && probeCount > 0) {
         selector.getTransport().resolveAddresses(List.of(path)); // The host may have moved.
       }

@@ -1,9 +1,7 @@
 package io.flipstore.client.internal.transport;
 
-import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
-import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -12,35 +10,14 @@ import io.flipstore.protocol.wire.LoadSignal;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One server address: whether it answers, on either transport, and its connection's keep-alive and
- * reconnect backoff. Confined to one event loop.
- */
+/** One server address, and whether it answers on either transport. Confined to one event loop. */
 public final class Endpoint {
   /**
    * A server is congested while it asks clients to send more than this share of its load elsewhere.
    */
   public static final double CONGESTED_SHARE = 0.5;
 
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  /**
-   * A connection to an unexpected server stays open this long, because the routing may be outdated
-   * and that server may be the only source of a newer one.
-   */
-  private static final long UNEXPECTED_SERVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Applies to connections that open on demand, each of which costs a handshake. */
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
-
-  /** Applies to a connection that has carried no lookup, because datagrams do. */
-  private static final long CONTROL_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private static final long MAX_STALL_NANOS =
-      TimeUnit.SECONDS.toNanos(Limits.HANDSHAKE_TIMEOUT_SECONDS);
 
   public final String address;
 
@@ -52,7 +29,7 @@ public final class Endpoint {
 
   public final LoadSignal load = new LoadSignal();
   private final ConnectionPool pool;
-  private final long pingIntervalNanos;
+  final ConnectionMaintainer maintainer;
 
   // Derived from routing by the pool.
   public ServerState state = ServerState.SERVING;
@@ -77,16 +54,11 @@ public final class Endpoint {
   @Nullable DatagramLink link;
 
   private @Nullable Connection connection;
-  private boolean hasCarriedLookups;
   private @Nullable ConnectionFailure lastFailure;
   private boolean isDown;
-  private boolean isRemoved;
-  private boolean isReconnectScheduled;
-  private long backoffNanos = MIN_BACKOFF_NANOS;
-  private long connectStartNanos;
-  private long lastUseNanos;
-  private @Nullable Endpoint largeValueEndpoint;
-  private long lastProbeNanos;
+  boolean isRemoved;
+  @Nullable Endpoint largeValueEndpoint;
+  long lastProbeNanos;
   private long laggingRevision;
   private long laggingSinceNanos;
 
@@ -94,8 +66,7 @@ public final class Endpoint {
     this.isForLargeValues = isForLargeValues;
     this.address = address;
     this.pool = pool;
-    pingIntervalNanos = applyJitter(pool.settings.pingInterval().toNanos());
-    lastUseNanos = nowNanos;
+    maintainer = new ConnectionMaintainer(this, pool, nowNanos);
     lastProbeNanos = nowNanos;
   }
 
@@ -158,7 +129,7 @@ public final class Endpoint {
     if (usable != null) {
       usable.writeLookup(frame);
     } else {
-      hasCarriedLookups |= frame.getLane() != Lane.LARGE_VALUE;
+      maintainer.hasCarriedLookups |= frame.getLane() != Lane.LARGE_VALUE;
       acquireConnection(frame.getLane(), nowNanos).writeLookup(frame, nowNanos);
     }
   }
@@ -272,9 +243,9 @@ public final class Endpoint {
 
   /** Returns the current connection, starting one if there is none. */
   public Connection acquireConnection(long nowNanos) {
-    lastUseNanos = nowNanos;
+    maintainer.lastUseNanos = nowNanos;
     if (connection == null) {
-      connectStartNanos = nowNanos;
+      maintainer.connectStartNanos = nowNanos;
       connection = pool.connectionFactory.openConnection(this, pool, nowNanos);
     }
     return connection;
@@ -320,7 +291,7 @@ public final class Endpoint {
           usable.queueProbe();
         }
       }
-      if (isDown && needsPreconnection() && !isStandby) {
+      if (isDown && maintainer.needsPreconnection() && !isStandby) {
         acquireConnection(nowNanos);
       }
       readmitServer();
@@ -344,13 +315,17 @@ public final class Endpoint {
 
   void readmitServer() {
     isDown = false;
-    backoffNanos = MIN_BACKOFF_NANOS;
+    maintainer.resetBackoff();
+  }
+
+  void markDown(ConnectionFailure failure) {
+    isDown = true;
+    lastFailure = failure;
   }
 
   /** Marks the server as down, and moves the lookups that it has as datagrams. */
   void recordDatagramFailure(ConnectionFailure failure, long nowNanos) {
-    isDown = true;
-    lastFailure = failure;
+    markDown(failure);
     if (link != null) {
       link.endLookups(nowNanos);
     }
@@ -360,17 +335,8 @@ public final class Endpoint {
     group.recordFailure(this, pool.random, nowNanos);
   }
 
-  long getMaxBackoffNanos() {
-    return state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
-  }
-
   boolean issuesTickets() {
     return connection != null && connection.issuesTickets();
-  }
-
-  /** Returns whether its connection is opened ahead of use. */
-  boolean needsPreconnection() {
-    return isPreconnected && isInMesh() && (link == null || !pool.selector.isDeciding());
   }
 
   /** Records a reply on an established connection, or a datagram. */
@@ -382,16 +348,15 @@ public final class Endpoint {
 
   public void recordHandshake(long nowNanos) {
     recordReply(nowNanos);
-    backoffNanos = MIN_BACKOFF_NANOS;
+    maintainer.resetBackoff();
     if (link != null) {
       link.recordHandshake();
     }
-    pool.recordHandshake(nowNanos - connectStartNanos, nowNanos);
+    pool.recordHandshake(nowNanos - maintainer.connectStartNanos, nowNanos);
   }
 
   public void recordClose(ConnectionFailure failure, boolean wasEstablished, long nowNanos) {
     connection = null;
-    hasCarriedLookups = false;
     lastFailure = failure;
     // The loss of an established connection does not show that the next one will fail.
     isDown |= !wasEstablished;
@@ -403,9 +368,7 @@ public final class Endpoint {
       pool.recordLostConnection(nowNanos);
       pool.selector.portProber.probeAfterReset(usable);
     }
-    if (needsReconnect() || (!isRemoved && !isReconnectScheduled && needsPreconnection())) {
-      scheduleReconnect();
-    }
+    maintainer.recordClose();
   }
 
   /** Returns whether a handshake is in progress with a server that is not known to be down. */
@@ -413,100 +376,13 @@ public final class Endpoint {
     return connection != null && !connection.isEstablished() && !isDown;
   }
 
-  boolean hasPendingConnection() {
-    return connection == null ? isReconnectScheduled : !connection.isEstablished();
-  }
-
-  boolean tryPreconnect(long nowNanos) {
-    if (connection != null || isReconnectScheduled || !needsPreconnection()) {
-      return false;
-    }
-    acquireConnection(nowNanos);
-    return true;
-  }
-
-  /** Detects a stalled connection, closes an unused or misdirected one, and pings an idle one. */
-  void maintainConnection(long nowNanos) {
-    if (largeValueEndpoint != null) {
-      largeValueEndpoint.maintainConnection(nowNanos);
-    }
-    DatagramLink usable = findUsableLink();
-    if (usable != null) {
-      maintainLink(usable, nowNanos);
-    }
-    Connection current = connection;
-    if (current == null) {
-      if (needsReconnect()) {
-        scheduleReconnect();
-      }
-      return;
-    }
-    long replyWaitNanos = current.getReplyWaitNanos(nowNanos);
-    if (Math.min(replyWaitNanos, current.getNanosSinceInput(nowNanos)) > pool.replyTimeoutNanos) {
-      handleStall(current, replyWaitNanos, nowNanos);
-    } else if (!needsPreconnection() && nowNanos - lastUseNanos > getIdleTimeoutNanos()) {
-      current.close("connection was idle");
-    } else if (current.isEstablished()
-        && nowNanos - connectStartNanos > UNEXPECTED_SERVER_TIMEOUT_NANOS
-        && pool.isUnexpectedServer(address, serverId)) {
-      // The next connection resolves the host name again.
-      current.close("the address leads to the unexpected server " + serverId);
-    } else {
-      current.refreshToken();
-      if (pool.isSmallCluster
-          && replyWaitNanos == 0
-          && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
-        current.writePing(nowNanos);
-      }
-    }
-  }
-
-  private void maintainLink(DatagramLink usable, long nowNanos) {
-    long waitNanos = usable.getSilenceNanos(nowNanos);
-    if (waitNanos > pool.replyTimeoutNanos && !isDown) {
-      recordDatagramFailure(describeSilence(waitNanos), nowNanos);
-    }
-    usable.maintainLink(nowNanos);
-    if (connection == null
-        && !isReconnectScheduled
-        && pool.settings.transport() == ClientTransport.AUTO
-        && usable.needsFallbackCheck(nowNanos)
-        && (state == ServerState.SERVING || !pool.hasEstablishedConnection)
-        && pool.tryReserveCheckConnection()) {
-      scheduleReconnect();
-    }
-  }
-
-  private long getIdleTimeoutNanos() {
-    if (getFallbackRank() == Rank.LAST_RESORT) {
-      return pool.replyTimeoutNanos;
-    }
-    // A bootstrap address that the routing lacks has no link.
-    boolean isForControl =
-        link == null ? zone.isEmpty() && pool.datagramServerCount > 0 : !isInMesh();
-    return isForControl && !isForLargeValues && !hasCarriedLookups && isEstablished()
-        ? CONTROL_IDLE_TIMEOUT_NANOS
-        : IDLE_TIMEOUT_NANOS;
-  }
-
-  private @Nullable DatagramLink findUsableLink() {
+  @Nullable DatagramLink findUsableLink() {
     return link != null && link.isUsable() ? link : null;
   }
 
   /** Returns whether lookups regularly need its connection. */
-  private boolean isInMesh() {
+  boolean isInMesh() {
     return pool.hasTableOfLongValues || !usesDatagrams();
-  }
-
-  /**
-   * Returns whether only a new connection can readmit it. Otherwise a ping does. A refused token
-   * needs a connection too, on which its successor gets a ticket.
-   */
-  private boolean needsReconnect() {
-    return isDown
-        && !isRemoved
-        && !isReconnectScheduled
-        && (isInMesh() || (lastFailure != null && lastFailure.isTokenRefused()));
   }
 
   private void writePing(long nowNanos) {
@@ -515,38 +391,6 @@ public final class Endpoint {
       usable.writePing();
     } else {
       acquireConnection(nowNanos).writePing(nowNanos);
-    }
-  }
-
-  private static ConnectionFailure describeSilence(long waitNanos) {
-    return new ConnectionFailure(
-        "no reply for " + TimeUnit.NANOSECONDS.toMillis(waitNanos) + " ms", false);
-  }
-
-  /** Keeps the connection to a slow process, since a new one would add a handshake to its work. */
-  private void handleStall(Connection current, long replyWaitNanos, long nowNanos) {
-    ConnectionFailure failure = describeSilence(replyWaitNanos);
-    if (getSilenceNanos(nowNanos) > pool.replyTimeoutNanos) {
-      isDown = true;
-      lastFailure = failure;
-    }
-    if (!current.isHostReachable() || replyWaitNanos > MAX_STALL_NANOS) {
-      current.close(failure.reason());
-      closeSilentLargeValueConnection(nowNanos);
-    } else if (current.isEstablished() && nowNanos - lastProbeNanos > pool.replyTimeoutNanos / 2) {
-      lastProbeNanos = nowNanos;
-      current.writePing(nowNanos);
-    }
-  }
-
-  /**
-   * A fault that drops one flow usually drops both. The connection for large values gets requests
-   * only after a reply on the main connection, so its own reply timeout would start only then.
-   */
-  private void closeSilentLargeValueConnection(long nowNanos) {
-    Connection current = largeValueEndpoint == null ? null : largeValueEndpoint.connection;
-    if (current != null && current.getNanosSinceInput(nowNanos) > pool.replyTimeoutNanos / 2) {
-      current.close("the main connection to the server has stalled");
     }
   }
 
@@ -561,34 +405,5 @@ public final class Endpoint {
     if (connection != null) {
       connection.close("server was removed from the routing");
     }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
-  private void scheduleReconnect() {
-    pool.eventLoop.schedule(
-        () -> pool.getReconnectLimiter(this).submitReconnect(this::tryReconnect),
-        applyJitter(backoffNanos),
-        TimeUnit.NANOSECONDS);
-    isReconnectScheduled = true;
-    backoffNanos = Math.min(getMaxBackoffNanos(), 2 * backoffNanos);
-  }
-
-  private boolean tryReconnect() {
-    isReconnectScheduled = false;
-    if (isRemoved || connection != null) {
-      return false;
-    }
-    if (!pool.isWithinConnectionLimit(this)) {
-      scheduleReconnect();
-      return false;
-    }
-    long nowNanos = System.nanoTime();
-    pool.evictReconnect(nowNanos);
-    acquireConnection(nowNanos);
-    return true;
-  }
-
-  private long applyJitter(long maxNanos) {
-    return pool.random.nextLong(maxNanos / 2, maxNanos);
   }
 }

@@ -64,7 +64,7 @@ class DroppedFlowTest {
     Endpoint endpoint = new Endpoint(ADDRESS, /* isForLargeValues= */ false, pool, 0);
     endpoint.acquireConnection(0);
     endpoint.acquireConnection(Lane.LARGE_VALUE, 0);
-    endpoint.maintainConnection(NOW_NANOS);
+    endpoint.maintainer.maintainConnection(NOW_NANOS);
   }
 
   private Connection createConnection(boolean isForLargeValues) {

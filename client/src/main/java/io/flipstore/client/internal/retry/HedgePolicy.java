@@ -6,12 +6,12 @@ import io.flipstore.protocol.wire.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges whether an unanswered attempt deserves a duplicate. The more evidence there is that its
+ * Decides whether an unanswered attempt deserves a duplicate. The more evidence there is that its
  * own server is the problem, the sooner it does. Confined to one event loop.
  */
-final class HedgeRule {
-  enum Verdict {
-    WAIT,
+final class HedgePolicy {
+  enum AttemptStatus {
+    ON_TIME,
 
     /** A duplicate would test the server, and needs a token. */
     LATE,
@@ -40,7 +40,7 @@ final class HedgeRule {
   private @Nullable Backend<KeyLookup> lastLateBackend;
   private long lateAnswerCount;
 
-  HedgeRule(ClientSettings settings, RetryBudget budget, long nowNanos) {
+  HedgePolicy(ClientSettings settings, RetryBudget budget, long nowNanos) {
     this.budget = budget;
     delay = new HedgeDelay(settings, nowNanos);
     lastAnsweredSendNanos = nowNanos;
@@ -99,7 +99,7 @@ final class HedgeRule {
     return lastAnsweredSendNanos - attempt.sentNanos > attempt.lookup.request.timeoutNanos / 4;
   }
 
-  Verdict judgeAttempt(Attempt attempt, long nowNanos) {
+  AttemptStatus classifyAttempt(Attempt attempt, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
     long waitNanos = nowNanos - lookup.firstSentNanos;
     long elapsedNanos = nowNanos - attempt.sentNanos;
@@ -112,17 +112,17 @@ final class HedgeRule {
         || attempt.endpoint.group.hasFailedSince(attempt.sentNanos)
         || (isOvertaken
             && (isAtRisk || attempt.getOverdueNanos(nowNanos) > 2 * delay.getUnsuspectedNanos()))) {
-      return Verdict.LOST;
+      return AttemptStatus.LOST;
     }
     // While other answers arrive as late, the token that time restores would only add to their
     // queue.
-    boolean isWorthTesting =
+    boolean shouldProbe =
         isAtRisk
             && (lastAnswerNanos - attempt.sentNanos <= 0
                 || budget.hasToken(lookup.tokenCount - 1, nowNanos));
-    return isWorthTesting || getNanosUntilLate(attempt, nowNanos) <= 0
-        ? Verdict.LATE
-        : Verdict.WAIT;
+    return shouldProbe || getNanosUntilLate(attempt, nowNanos) <= 0
+        ? AttemptStatus.LATE
+        : AttemptStatus.ON_TIME;
   }
 
   private long selectDelayNanos(Attempt attempt, long nowNanos) {

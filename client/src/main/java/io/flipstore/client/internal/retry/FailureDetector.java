@@ -9,15 +9,15 @@ import io.flipstore.protocol.wire.Lane;
 import java.util.Objects;
 
 /**
- * Judges whether a lookup in flight has no replica left, so that it need not wait for its timeout.
+ * Decides whether a lookup in flight has no replica left, so that it need not wait for its timeout.
  * A paused server's kernel keeps the connection open, so only silence shows that. Confined to one
  * event loop.
  */
-final class SilenceRule {
+final class FailureDetector {
   private final ConnectionPool pool;
   private final LookupSender sender;
 
-  SilenceRule(ConnectionPool pool, LookupSender sender) {
+  FailureDetector(ConnectionPool pool, LookupSender sender) {
     this.pool = pool;
     this.sender = sender;
   }
@@ -77,13 +77,12 @@ final class SilenceRule {
    */
   boolean probeReplicas(KeyLookup lookup, TableView table, long nowNanos) {
     // Behind a shared queue pings fail other lookups, so they must save a long wait.
-    boolean isWorthPinging =
-        lookup.request.getRemainingNanos(nowNanos) > 4 * pool.unresponsiveNanos;
+    boolean shouldPing = lookup.request.getRemainingNanos(nowNanos) > 4 * pool.unresponsiveNanos;
     boolean hasReplica = false;
     for (Replica replica : table.getReplicas(lookup.version, lookup.partition)) {
       Endpoint endpoint = pool.findEndpoint(replica.serverNumber());
       if (endpoint != null && !endpoint.isDown() && !lookup.wasRefusedBy(endpoint)) {
-        if (isWorthPinging) {
+        if (shouldPing) {
           pingReplica(endpoint, nowNanos);
         }
         hasReplica |=
@@ -94,7 +93,7 @@ final class SilenceRule {
     }
     long waitNanos = getWaitNanos(lookup, nowNanos);
     return waitNanos > pool.unresponsiveNanos / 2 * 3
-        && (isWorthPinging || sender.hasManyLookupsSinceAnswer() || !wasLastAnswerLate())
+        && (shouldPing || sender.hasManyLookupsSinceAnswer() || !wasLastAnswerLate())
         && confirmSilence(lookup, nowNanos)
         && waitNanos > pool.unresponsiveNanos / 4 * 7
         && (!hasReplica || sender.isolation.isIsolated(nowNanos));

@@ -35,10 +35,40 @@ public record ServerCpuBenchmark(
     int lookupsPerSecond,
     Duration warmUp,
     Duration duration) {
+  private static final int OPEN_LOOP_RATE_PER_THREAD = 25_000;
+  private static final double RATE_STEP_FACTOR = 0.9;
+  private static final Duration STEP_WARM_UP = Duration.ofSeconds(1);
 
   /** The measured rates. CPU time includes user and system time of all the server's threads. */
   public record Result(
       long lookupsPerSecond, long lookupsPerCpuSecond, long p50Micros, long p99Micros) {}
+
+  /**
+   * Returns the result of the highest open-loop rate whose p99 is within {@code p99Limit}. It
+   * starts near the saturated rate, and lowers the rate by a tenth in each step.
+   */
+  public Result findHighestRate(PeerConnector connector, ProcessHandle server, Duration p99Limit)
+      throws IOException, InterruptedException {
+    long saturatedRate = measureServer(connector, server).lookupsPerSecond();
+    for (double rate = saturatedRate; rate > saturatedRate / 10.0; rate *= RATE_STEP_FACTOR) {
+      Result result =
+          new ServerCpuBenchmark(
+                  protocol,
+                  keySamplers,
+                  connectionCount,
+                  pipelineDepth,
+                  (int) Math.ceil(rate),
+                  STEP_WARM_UP,
+                  duration)
+              .measureServer(connector, server);
+      if (result.p99Micros() * 1000 <= p99Limit.toNanos()) {
+        return result;
+      }
+    }
+    throw new IOException(
+        "p99 exceeds %d us even at a tenth of %d lookups/s"
+            .formatted(p99Limit.toNanos() / 1000, saturatedRate));
+  }
 
   boolean isClosedLoop() {
     return lookupsPerSecond == 0;
@@ -47,12 +77,17 @@ public record ServerCpuBenchmark(
   public Result measureServer(PeerConnector connector, ProcessHandle server)
       throws IOException, InterruptedException {
     int threadCount =
-        isClosedLoop() ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8) : 1;
+        Math.clamp(
+            isClosedLoop()
+                ? connectionCount
+                : Math.ceilDiv(lookupsPerSecond, OPEN_LOOP_RATE_PER_THREAD),
+            1,
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, connectionCount));
     EventLoopGroup group = PeerConnector.TRANSPORT.createEventLoopGroup(threadCount, "load");
     Map<EventExecutor, SingleWriterRecorder> recorders = new HashMap<>();
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     try {
-      List<LongPredicate> batchSenders = new ArrayList<>();
+      Map<EventExecutor, List<LongPredicate>> batchSenders = new HashMap<>();
       for (int i = 0; i < connectionCount; i++) {
         EventLoop eventLoop = group.next();
         PeerConnection connection =
@@ -62,10 +97,12 @@ public record ServerCpuBenchmark(
                     eventLoop, _ -> new SingleWriterRecorder(Histograms.SIGNIFICANT_DIGITS)),
                 failure);
         Channel channel = connector.openChannel(eventLoop, connection);
-        batchSenders.add(dueNanos -> connection.trySendBatch(channel, dueNanos));
+        batchSenders
+            .computeIfAbsent(eventLoop, _ -> new ArrayList<>())
+            .add(dueNanos -> connection.trySendBatch(channel, dueNanos));
       }
-      Runnable step = isClosedLoop() ? () -> {} : new OpenLoop(batchSenders);
-      group.forEach(eventLoop -> pollContinuously(eventLoop, step));
+      batchSenders.forEach((eventLoop, senders) ->
+          pollContinuously(eventLoop, isClosedLoop() ? () -> {} : new OpenLoop(senders)));
       Thread.sleep(warmUp);
       recorders.values().forEach(SingleWriterRecorder::reset);
       long startNanos = System.nanoTime();
@@ -118,9 +155,11 @@ public record ServerCpuBenchmark(
   private final class OpenLoop implements Runnable {
     private final SplittableRandom random = new SplittableRandom();
     private final List<LongPredicate> batchSenders;
+    private final double meanGapNanos;
     private long dueNanos = System.nanoTime();
 
     OpenLoop(List<LongPredicate> batchSenders) {
+      meanGapNanos = 1e9 * pipelineDepth / lookupsPerSecond * connectionCount / batchSenders.size();
       this.batchSenders = batchSenders;
     }
 
@@ -129,7 +168,7 @@ public record ServerCpuBenchmark(
       long nowNanos = System.nanoTime();
       while (dueNanos <= nowNanos
           && batchSenders.get(random.nextInt(batchSenders.size())).test(dueNanos)) {
-        dueNanos += (long) (random.nextExponential() * 1e9 * pipelineDepth / lookupsPerSecond);
+        dueNanos += (long) (random.nextExponential() * meanGapNanos);
       }
     }
   }

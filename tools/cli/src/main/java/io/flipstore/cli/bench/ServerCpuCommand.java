@@ -79,6 +79,12 @@ final class ServerCpuCommand implements Callable<Integer> {
   private int lookupsPerSecond;
 
   @Option(
+      names = "--p99-limit",
+      paramLabel = "DURATION",
+      description = "Search for the highest open-loop rate whose p99 is within this limit.")
+  private @Nullable Duration p99Limit;
+
+  @Option(
       names = "--distribution",
       paramLabel = "NAME",
       description = "uniform (the default), zipf or hot.")
@@ -120,22 +126,28 @@ final class ServerCpuCommand implements Callable<Integer> {
     if (lookupsPerSecond < 0) {
       throw new UsageException("--rate must not be negative");
     }
+    if (p99Limit != null && lookupsPerSecond > 0) {
+      throw new UsageException("--p99-limit and --rate exclude each other");
+    }
     ProcessHandle server =
         ProcessHandle.of(pid).orElseThrow(() -> new UsageException("No process has --pid " + pid));
     Configuration configuration =
         configFile == null ? Configuration.createEmpty() : Configuration.load(configFile);
     PeerConnector connector =
         new PeerConnector(Addresses.resolveAddress("127.0.0.1:" + port), configuration, isUdp);
-    ServerCpuBenchmark.Result result =
+    ServerCpuBenchmark benchmark =
         new ServerCpuBenchmark(
-                createProtocol(table, configuration),
-                () -> createSampler(table),
-                connectionCount,
-                pipelineDepth,
-                lookupsPerSecond,
-                warmUp,
-                duration)
-            .measureServer(connector, server);
+            createProtocol(table, configuration),
+            () -> createSampler(table),
+            connectionCount,
+            pipelineDepth,
+            lookupsPerSecond,
+            warmUp,
+            duration);
+    ServerCpuBenchmark.Result result =
+        p99Limit == null
+            ? benchmark.measureServer(connector, server)
+            : benchmark.findHighestRate(connector, server, p99Limit);
     output.printResult(
         result,
         () ->

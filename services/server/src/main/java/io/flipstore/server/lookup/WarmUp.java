@@ -311,6 +311,7 @@ final class WarmUp {
           };
       List<Map.Entry<byte[], byte[]>> records =
           version == TEXT_VERSION ? textRecords : binaryRecords;
+      int frameIndex = out.writerIndex();
       Frames.writeTimedLookup(
           out,
           i,
@@ -320,6 +321,12 @@ final class WarmUp {
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           i == MAX_PIPELINE_DEPTH ? Lane.BATCH : Lane.INTERACTIVE);
+      if (random.nextInt(10) == 0) {
+        Frames.addLookupOrigin(out, frameIndex, /* callerId= */ 0, /* cachedCount= */ 1);
+      }
+      if (random.nextInt(10) > 0) {
+        Frames.requestAnswerDetails(out, frameIndex);
+      }
     }
   }
 

@@ -36,6 +36,7 @@ public record ServerCpuBenchmark(
     Duration warmUp,
     Duration duration) {
   private static final int OPEN_LOOP_RATE_PER_THREAD = 25_000;
+  private static final double MIN_ANSWERED_SHARE = 0.99;
   private static final double RATE_STEP_FACTOR = 0.9;
   private static final Duration STEP_WARM_UP = Duration.ofSeconds(1);
 
@@ -61,7 +62,9 @@ public record ServerCpuBenchmark(
                   STEP_WARM_UP,
                   duration)
               .measureServer(connector, server);
-      if (result.p99Micros() * 1000 <= p99Limit.toNanos()) {
+      // A dropped datagram has no latency.
+      if (result.lookupsPerSecond() >= MIN_ANSWERED_SHARE * rate
+          && result.p99Micros() * 1000 <= p99Limit.toNanos()) {
         return result;
       }
     }

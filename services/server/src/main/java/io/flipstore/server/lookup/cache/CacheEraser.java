@@ -16,7 +16,7 @@ import java.util.function.LongPredicate;
  * minutes. Thread-safe.
  */
 public final class CacheEraser implements AutoCloseable {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final Set<OpenPartition> files = ConcurrentHashMap.newKeySet();
   private final Consumer<LongPredicate> eraseEntries;

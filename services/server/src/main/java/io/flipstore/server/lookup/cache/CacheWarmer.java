@@ -35,6 +35,9 @@ public final class CacheWarmer implements AutoCloseable {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
 
+  /** While no table has two served versions. */
+  private static final Duration NO_SWAP_INTERVAL = Duration.ofMillis(500);
+
   /** The totals of the server's lookups, and of those that waited long for a disk read. */
   public record LookupCounts(long lookupCount, long slowReadCount) {}
 
@@ -137,6 +140,9 @@ public final class CacheWarmer implements AutoCloseable {
     loadSamples(new ArrayList<>(samples.values()));
     samples.forEach(HitMirror::recordResult);
     updateRate(samples.values());
+    if (successors.isEmpty()) {
+      return NO_SWAP_INTERVAL;
+    }
     return mirrors.isEmpty()
         ? IDLE_INTERVAL
         : ROUND_INTERVAL.minusNanos(System.nanoTime() - startNanos);

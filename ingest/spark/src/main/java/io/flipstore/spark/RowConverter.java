@@ -2,6 +2,7 @@ package io.flipstore.spark;
 
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.Field;
 import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
 import java.io.Serializable;
@@ -17,7 +18,7 @@ final class RowConverter implements Serializable {
 
   private final ColumnMapping mapping;
   private final int[] columns;
-  private final ValueReader[][] readersBySchema;
+  private final FieldReader[][] readersBySchema;
   private transient @Nullable RowEncoder encoder;
 
   /** After the columns of {@code schema}, each row has an index into {@code fileSchemas}. */
@@ -27,20 +28,21 @@ final class RowConverter implements Serializable {
     readersBySchema =
         fileSchemas.stream()
             .map(fileSchema -> createReaders(schema, fileSchema))
-            .toArray(ValueReader[][]::new);
+            .toArray(FieldReader[][]::new);
   }
 
-  private ValueReader[] createReaders(StructType schema, FileSchemas.Schema file) {
+  private FieldReader[] createReaders(StructType schema, FileSchemas.Schema file) {
     StructType fileSchema = file.columns();
-    ValueReader[] readers = new ValueReader[columns.length];
+    FieldReader[] readers = new FieldReader[columns.length];
     for (int index = 0; index < columns.length; index++) {
       StructField field = schema.fields()[columns[index]];
       int fileIndex = ValueReader.findMember(fileSchema, field, columns[index]);
       StructField fileField = fileIndex < 0 ? field : fileSchema.fields()[fileIndex];
-      readers[index] =
+      ValueReader values =
           file.paddedColumns().contains(fileField.name())
               ? ValueReader.createPaddedReader(fileField.name(), file.zeroPadding())
               : ValueReader.create(field.dataType(), fileField.dataType());
+      readers[index] = FieldReader.create(field.dataType(), values);
     }
     return readers;
   }
@@ -54,12 +56,15 @@ final class RowConverter implements Serializable {
 
   /** See {@link RowEncoder#emitRow}. */
   @Nullable String emitRow(InternalRow row, RecordSink sink) throws IOException {
-    ValueReader[] readers = readersBySchema[row.getInt(mapping.columnNames().size())];
+    FieldReader[] readers = readersBySchema[row.getInt(mapping.columnNames().size())];
     try {
       for (int index = 0; index < columns.length; index++) {
-        getEncoder()
-            .getField(columns[index])
-            .setObject(readers[index].readNullable(row, columns[index]));
+        Field field = getEncoder().getField(columns[index]);
+        if (row.isNullAt(columns[index])) {
+          field.setNull();
+        } else {
+          readers[index].readField(row, columns[index], field);
+        }
       }
     } catch (IllegalArgumentException e) {
       return String.valueOf(e.getMessage());

@@ -63,6 +63,9 @@ final class RecordCursor {
   private int keyEnd;
   private int recordEnd;
 
+  /** Whether {@link #unpackedBytes} holds its key. */
+  private boolean isKeyUnpacked;
+
   RecordCursor(InputStream file, PartitionIndex index, MetadataSink metadata) {
     this.file = file;
     this.index = index;
@@ -240,6 +243,7 @@ final class RecordCursor {
       int start = source.arrayOffset() + offset;
       return Arrays.copyOfRange(source.array(), start, start + length);
     }
+    isKeyUnpacked = false;
     return Arrays.copyOf(unpackedBytes, index.unpackValue(source, offset, length, unpackedField));
   }
 
@@ -247,11 +251,15 @@ final class RecordCursor {
   private byte[] unpackKey() throws CorruptFileException {
     index.checkBound(
         "packed key length", keyLength, keyAlphabet.getSize() == 0 ? 0 : Limits.MAX_KEY_BYTES);
-    keyAlphabet.unpackField(view, keyStart, keyLength, unpackedField);
+    if (!isKeyUnpacked) {
+      keyAlphabet.unpackField(view, keyStart, keyLength, unpackedField);
+      isKeyUnpacked = true;
+    }
     return unpackedBytes;
   }
 
   private void setFieldEnds(int valueLength) {
+    isKeyUnpacked = false;
     this.valueLength = valueLength;
     keyEnd = keyStart + keyAlphabet.getStoredLength(keyLength, (flags & FLAG_KEY_PACKED) != 0);
     recordEnd =

@@ -50,6 +50,7 @@ final class SuppressionRoutes {
             Change.createForTable(action, table, audited, Right.ADMIN),
             () -> leader.requireTerm().suppressions().changeList(table, request, isRemoval),
             _ -> true);
+    leader.requireTerm().traffic().eraseKeys(table);
     // The list of servers has the feature level.
     leader
         .requireTerm()

@@ -73,7 +73,7 @@ public final class FleetTraffic {
     return shares;
   }
 
-  /** Forgets the keys of {@code table}, for a purge or a drop. */
+  /** Forgets the keys of {@code table}, for a purge, a drop or a suppression. */
   public synchronized void eraseKeys(String table) {
     keys.removeNames(key -> key.table().equals(table));
     erasureEndMillisByTable.put(table, getTermMillis() + ERASURE_MILLIS);

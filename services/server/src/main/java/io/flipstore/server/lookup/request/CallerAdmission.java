@@ -76,11 +76,15 @@ final class CallerAdmission {
       }
       return null;
     }
-    if (arrivalNanos != sampledArrivalNanos) {
+    return caller;
+  }
+
+  /** Gives the pacer one sample for the lookups that arrived together and need no disk. */
+  void recordMemoryHit(Caller caller, long arrivalNanos, long nowNanos) {
+    if (arrivalNanos != sampledArrivalNanos && !caller.isBatch()) {
       sampledArrivalNanos = arrivalNanos;
       shared.batchPacer.recordInteractiveLatency(nowNanos - arrivalNanos, nowNanos);
     }
-    return caller;
   }
 
   /** Implements {@link LookupWorker#startBatchLookups}. */

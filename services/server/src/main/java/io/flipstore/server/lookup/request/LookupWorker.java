@@ -176,6 +176,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     entry.traffic.recordLookup(isCached, batch.frames.array(), keyOffset, keyLength);
     if (isCached) {
       shared.statistics.cacheHits.increment();
+      admission.recordMemoryHit(caller, arrivalNanos, nowNanos);
       if (fields != null && valueLength > 0) {
         valueLength = fields.projectInPlace(cachedReplies.array(), valueOffset, valueLength);
       }

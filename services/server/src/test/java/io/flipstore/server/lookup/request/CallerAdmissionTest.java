@@ -110,7 +110,8 @@ class CallerAdmissionTest {
   @Test
   void batchCallerLeavesSlotsAndTurnsToInteractiveLookups() throws IOException {
     sendHello("gateway");
-    nowNanos += 100_000_000;
+    sendLookups(1, 0);
+    completeReads();
     sendLookups(100, getCallerId("job"));
     assertThat(runningReads).isEmpty();
     sendLookups(1, 0);
@@ -130,11 +131,11 @@ class CallerAdmissionTest {
       completeReads();
       nowNanos += 1_000_000;
     } while (worker.startBatchLookups() != Long.MAX_VALUE || !runningReads.isEmpty());
-    assertThat(readReplies()).hasSize(101).containsOnly(FrameType.VALUE);
-    assertThat(shared.statistics.getLookupCount()).isEqualTo(101);
+    assertThat(readReplies()).hasSize(102).containsOnly(FrameType.VALUE);
+    assertThat(shared.statistics.getLookupCount()).isEqualTo(102);
     assertThat(shared.traffic.getCallerTotals())
         .containsEntry("job", 100L)
-        .containsEntry("gateway", 1L);
+        .containsEntry("gateway", 2L);
   }
 
   @Test

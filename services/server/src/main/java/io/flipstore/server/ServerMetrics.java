@@ -44,6 +44,12 @@ final class ServerMetrics {
     metrics.addCounter("lookups_total", "Lookups received.", lookups::getLookupCount);
     metrics.addCounter(
         "cache_hits_total", "Lookups answered from the record cache.", lookups::getCacheHitCount);
+    metrics.addCounter(
+        "resident_hits_total",
+        "Lookups answered from a file or a key filter in memory.",
+        lookups::getResidentHitCount);
+    metrics.addGauge(
+        "cache_bytes", "Memory of the record cache, files and key filters.", server::getCacheBytes);
     metrics.addCounter("disk_reads_total", "Disk reads for lookups.", lookups::getDiskReadCount);
     metrics.addGauge("connections", "Open client connections.", lookups::getConnectionCount);
     metrics.addGauge(

@@ -20,6 +20,7 @@ import io.flipstore.server.lookup.endpoint.HandOffHandler;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.PrefaceHandler;
 import io.flipstore.server.lookup.loop.LookupLoop;
+import io.flipstore.server.lookup.memory.MemoryManager;
 import io.flipstore.server.lookup.request.Connection;
 import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.request.SharedState;
@@ -29,6 +30,7 @@ import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.lookup.system.CompilerThreads;
 import io.flipstore.server.lookup.system.IoUring;
+import io.flipstore.server.lookup.system.Libc;
 import io.flipstore.server.lookup.traffic.BatchPacer;
 import io.flipstore.server.lookup.traffic.TrafficAccounts;
 import io.flipstore.server.pacing.LoopDelayProbe;
@@ -70,6 +72,7 @@ public final class LookupServer implements AutoCloseable {
   private final SharedState shared;
   private final CacheWarmer cacheWarmer;
   private final CacheEraser cacheEraser;
+  private final MemoryManager memory;
   private final LookupLoops loops;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private volatile boolean acceptsDatagrams;
@@ -104,7 +107,7 @@ public final class LookupServer implements AutoCloseable {
             clock,
             endpoint,
             new RoutingRelay(routingLog),
-            new RecordCache(settings.cacheSize().bytes()),
+            new RecordCache(settings.getInitialCacheBytes(), settings.cacheSize() == null),
             damageListener);
     cacheWarmer =
         new CacheWarmer(
@@ -115,6 +118,10 @@ public final class LookupServer implements AutoCloseable {
                     shared.statistics.getLookupCount(), shared.statistics.getSlowReadCount()),
             settings.transport() == LookupTransport.IO_URING);
     cacheEraser = new CacheEraser(shared::eraseEntries);
+    memory = new MemoryManager(shared.cache, () -> shared.catalog);
+    if (settings.cacheSize() == null && Libc.IS_AVAILABLE) {
+      memory.start();
+    }
     loops = new LookupLoops(settings, shared, ringOpener);
     loops.acceptLoop.scheduleWithFixedDelay(
         Shutdown.reportFailures(shared.authenticatedChannels::closeBackloggedChannels),
@@ -207,10 +214,17 @@ public final class LookupServer implements AutoCloseable {
     return entry != null ? entry.traffic : new VersionTraffic();
   }
 
-  /** Returns whether the record cache still lacks keys that a flip to this version would need. */
+  /**
+   * Returns whether the memory still lacks keys or files that a flip to this version would need.
+   */
   public boolean isWarmingCache(String table, long version, BuildId buildId) {
     CatalogEntry entry = shared.catalog.findEntry(version, buildId.getQualifiedId(table));
-    return entry != null && cacheWarmer.isWarming(entry);
+    return entry != null && (cacheWarmer.isWarming(entry) || memory.isLoading(entry));
+  }
+
+  /** Returns the size of the record cache, and of the files' blocks and filters in memory. */
+  public long getCacheBytes() {
+    return shared.cache.getSizeBytes() + memory.getResidentBytes();
   }
 
   /** Returns one message for each configured fast path that is not in use. */
@@ -221,6 +235,7 @@ public final class LookupServer implements AutoCloseable {
   /** Lets {@code pacer} measure the loops' delay, until the result is closed, and limit warming. */
   public LoopDelayProbe attachPacer(ServerPacer pacer) {
     cacheWarmer.setRateFraction(pacer::getMaintenanceFraction);
+    memory.setRateFraction(pacer::getMaintenanceFraction);
     return pacer.startProbe(loops.getLookupLoops());
   }
 
@@ -266,6 +281,7 @@ public final class LookupServer implements AutoCloseable {
     }
     cacheWarmer.close();
     cacheEraser.close();
+    memory.close();
     channels.close().awaitUninterruptibly();
     loops.close();
     shared.cache.close();

@@ -129,7 +129,7 @@ final class WarmUp {
             1,
             settings.transport(),
             settings.directIo(),
-            new ByteSize(Math.min(settings.cacheSize().bytes(), 64 * 1024)),
+            new ByteSize(Math.min(settings.getInitialCacheBytes(), 64 * 1024)),
             0,
             settings.datagrams());
     // The first server has the real clock, and the second one that can simulate a slow disk.

@@ -3,6 +3,7 @@ package io.flipstore.server.lookup.cache;
 import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.disk.ResidentData;
 import io.flipstore.server.lookup.system.IoUring;
 import java.io.IOException;
 import java.time.Duration;
@@ -133,6 +134,7 @@ final class KeyLoader implements AutoCloseable {
         long hash = batch.version.hasher.hashKey(key);
         OpenPartition file = batch.version.findPartition(hash);
         if (file == null
+            || needsNoDiskRead(file, hash)
             || prober.findCachedValue(file, hash, key) != RecordCache.NOT_CACHED
             || !cache.canAdmit(hash)) {
           continue;
@@ -144,5 +146,10 @@ final class KeyLoader implements AutoCloseable {
         }
       }
     }
+  }
+
+  private static boolean needsNoDiskRead(OpenPartition file, long hash) {
+    ResidentData data = file.findResidentData();
+    return data != null && (data.getKind() == ResidentData.Kind.BLOCKS || data.excludesHash(hash));
   }
 }

@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import io.flipstore.server.lookup.system.Libc;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -14,11 +15,13 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A fixed-size cache of answers, "absent" included, by {@code OpenPartition.getFileId} and full
- * key. Thread-safe; no call blocks or allocates. A file never changes and its id is never reused,
- * so entries need no invalidation.
+ * A cache of answers, "absent" included, by {@code OpenPartition.getFileId} and full key.
+ * Thread-safe; no lookup blocks or allocates. A file never changes and its id is never reused, so
+ * entries need no invalidation.
  *
  * <p>A key's hash selects one bucket, whose bytes after the last entry are zero:
  *
@@ -36,6 +39,10 @@ import java.util.function.LongPredicate;
  *
  * <p>The sequence is odd while a writer owns the bucket. A reader that overlaps a writer reports a
  * miss, and a second writer drops its entry.
+ *
+ * <p>The cache has a power of two of segments, each of its initial size, in address space that is
+ * reserved at the start. The lowest bits of a hash select the segment. So a doubling copies each
+ * bucket to the new half, and a halving keeps the entries of the lower one.
  */
 public final class RecordCache implements AutoCloseable {
   public static final int NOT_CACHED = -2;
@@ -60,7 +67,9 @@ public final class RecordCache implements AutoCloseable {
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
   private static final int MAX_FREQUENCY = 7;
   private static final byte DEMOTED_FREQUENCY = -1;
+  private static final int MAX_SEGMENT_COUNT = 256;
   private static final int INSERTIONS_PER_AGING = 64;
+  private static final Logger LOG = LoggerFactory.getLogger(RecordCache.class);
   private static final byte[] ZEROS = new byte[ENTRIES_BYTES];
   private static final VarHandle SEQUENCE = JAVA_LONG.varHandle();
   private static final VarHandle ARRAY_LONG =
@@ -68,14 +77,126 @@ public final class RecordCache implements AutoCloseable {
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment memory;
+
+  /** Of one segment. */
   private final long bucketCount;
 
+  private volatile long segmentMask;
+  private volatile MissHistory misses;
+
+  /** Guarded by this. */
+  private long doublingCount;
+
+  /** Creates a cache of a fixed size. */
   public RecordCache(long capacityBytes) {
-    bucketCount = capacityBytes / BUCKET_BYTES;
-    memory = arena.allocate(bucketCount * BUCKET_BYTES, HUGE_PAGE_BYTES);
-    if (Libc.IS_AVAILABLE && capacityBytes >= HUGE_PAGE_BYTES) {
-      Libc.requestHugePages(memory);
+    this(capacityBytes, /* canGrow= */ false);
+  }
+
+  /** With {@code canGrow}, {@code initialBytes} must be a multiple of the page size. */
+  public RecordCache(long initialBytes, boolean canGrow) {
+    bucketCount = initialBytes / BUCKET_BYTES;
+    memory = allocateMemory(canGrow);
+    if (Libc.IS_AVAILABLE && initialBytes >= HUGE_PAGE_BYTES) {
+      Libc.requestHugePages(memory.asSlice(0, getSizeBytes()));
     }
+    memory
+        .asSlice(0, getSizeBytes())
+        .fill((byte) 0); // Otherwise lookups would wait for page faults.
+    misses = createMissHistory();
+  }
+
+  private MemorySegment allocateMemory(boolean canGrow) {
+    if (canGrow && Libc.IS_AVAILABLE) {
+      try {
+        MemorySegment reserved = Libc.reservePages(getSizeBytes() * MAX_SEGMENT_COUNT, arena);
+        Libc.commitPages(reserved.asSlice(0, getSizeBytes()));
+        return reserved;
+      } catch (IOException e) {
+        LOG.info("The record cache keeps its initial size: {}", e.getMessage());
+      }
+    }
+    return arena.allocate(getSizeBytes(), HUGE_PAGE_BYTES);
+  }
+
+  public long getSizeBytes() {
+    return (segmentMask + 1) * bucketCount * BUCKET_BYTES;
+  }
+
+  /** Counts a lookup that needed the disk, for {@link #estimateDoublingGain}. */
+  public void recordDiskRead(long fileId, long hash, int keyLength, int valueLength) {
+    if (KEY_OFFSET + keyLength + valueLength <= ENTRIES_BYTES) {
+      misses.recordRead(fileId, hash);
+    }
+  }
+
+  /** Returns the disk reads per second that twice the size would save. For one thread. */
+  public double estimateDoublingGain(long nowNanos) {
+    return 2 * getSizeBytes() > memory.byteSize()
+        ? 0
+        : misses.estimateSavedReadsPerSecond(nowNanos);
+  }
+
+  /** Keeps all entries. Returns false if the cache cannot grow. */
+  public synchronized boolean tryDoubleSize() {
+    long sizeBytes = getSizeBytes();
+    if (sizeBytes == 0 || 2 * sizeBytes > memory.byteSize()) {
+      return false;
+    }
+    try {
+      Libc.commitPages(memory.asSlice(sizeBytes, sizeBytes));
+    } catch (IOException e) {
+      LOG.debug("The record cache cannot grow", e);
+      return false;
+    }
+    // A reader that stalled in a bucket before its last halving must not find its sequence again.
+    long firstSequence = ++doublingCount << 40;
+    for (long bucket = 0; bucket < sizeBytes; bucket += BUCKET_BYTES) {
+      long copy = bucket + sizeBytes;
+      long sequence = lockBucket(bucket);
+      lockBucket(copy);
+      // Each entry is now in one bucket where no lookup finds it, and must soon be evicted there.
+      for (int index = 0; index < getEntryCount(bucket); index++) {
+        addFrequency(bucket, index, Math.min(0, 1 - getFrequency(bucket, index)));
+      }
+      MemorySegment.copy(
+          memory, bucket + COUNT_OFFSET, memory, copy + COUNT_OFFSET, BUCKET_BYTES - COUNT_OFFSET);
+      SEQUENCE.setRelease(memory, copy, firstSequence);
+      SEQUENCE.setRelease(memory, bucket, sequence);
+    }
+    segmentMask = 2 * segmentMask + 1;
+    misses = createMissHistory();
+    return true;
+  }
+
+  /** Undoes one {@link #tryDoubleSize}, and erases the entries of the upper half. */
+  public synchronized void halveSize() {
+    if (segmentMask == 0) {
+      throw new IllegalStateException("The cache has its initial size");
+    }
+    segmentMask /= 2;
+    misses = createMissHistory();
+    long sizeBytes = getSizeBytes();
+    for (long bucket = sizeBytes; bucket < 2 * sizeBytes; bucket += BUCKET_BYTES) {
+      long sequence = lockBucket(bucket);
+      memory.asSlice(bucket + COUNT_OFFSET, BUCKET_BYTES - COUNT_OFFSET).fill((byte) 0);
+      SEQUENCE.setRelease(memory, bucket, sequence + 2);
+    }
+    Libc.discardPages(memory.asSlice(sizeBytes, sizeBytes));
+  }
+
+  /** Waits for the bucket's writer, and returns the even sequence that it has replaced. */
+  private long lockBucket(long bucket) {
+    while (true) {
+      long sequence = (long) SEQUENCE.getAcquire(memory, bucket) & ~1L;
+      if (SEQUENCE.compareAndSet(memory, bucket, sequence, sequence + 1)) {
+        return sequence;
+      }
+      Thread.onSpinWait();
+    }
+  }
+
+  private MissHistory createMissHistory() {
+    return new MissHistory(2 * getSizeBytes() / BUCKET_BYTES * MAX_ENTRY_COUNT);
   }
 
   /**
@@ -147,7 +268,8 @@ public final class RecordCache implements AutoCloseable {
     // Concurrent misses of one hot key all arrive here, and must not fill the bucket with copies.
     int count = getEntryCount(bucket);
     int existing = findIndex(bucket, fileId, hash, key, 0, keyLength);
-    if (existing >= 0) {
+    // After a halving, nothing would erase an entry in the upper half.
+    if (existing >= 0 || bucket >= getSizeBytes()) {
       SEQUENCE.setRelease(memory, bucket, sequence);
       return;
     }
@@ -217,7 +339,7 @@ public final class RecordCache implements AutoCloseable {
 
   /** Makes the entries of the matching files the first to be evicted. */
   void demoteEntries(LongPredicate fileIdFilter) {
-    for (long bucket = 0; bucket < memory.byteSize(); bucket += BUCKET_BYTES) {
+    for (long bucket = 0; bucket < getSizeBytes(); bucket += BUCKET_BYTES) {
       for (int index = 0; index < getEntryCount(bucket); index++) {
         if (fileIdFilter.test(getFileId(bucket, index))) {
           memory.set(JAVA_BYTE, bucket + FREQUENCIES_OFFSET + index, DEMOTED_FREQUENCY);
@@ -227,8 +349,8 @@ public final class RecordCache implements AutoCloseable {
   }
 
   /** Overwrites the entries of the matching files. It waits for the writers of their buckets. */
-  public void eraseEntries(LongPredicate fileIdFilter) {
-    for (long bucket = 0; bucket < memory.byteSize(); bucket += BUCKET_BYTES) {
+  public synchronized void eraseEntries(LongPredicate fileIdFilter) {
+    for (long bucket = 0; bucket < getSizeBytes(); bucket += BUCKET_BYTES) {
       while (!tryEraseEntries(bucket, fileIdFilter)) {
         Thread.onSpinWait();
       }
@@ -258,7 +380,8 @@ public final class RecordCache implements AutoCloseable {
 
   // The high bits of a hash select the partition, so one server sees few values of them.
   private long getBucketOffset(long hash) {
-    return (((hash & 0xFFFF_FFFFL) * bucketCount) >>> 32) * BUCKET_BYTES;
+    long index = ((hash & 0xFFFF_FFFFL) * bucketCount) >>> 32;
+    return ((hash & segmentMask) * bucketCount + index) * BUCKET_BYTES;
   }
 
   private static byte getTag(long hash) {

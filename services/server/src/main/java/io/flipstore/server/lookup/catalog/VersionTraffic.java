@@ -9,6 +9,9 @@ public final class VersionTraffic {
   public final RateMeter cacheHits = new RateMeter();
   public final RateMeter cacheMisses = new RateMeter();
 
+  /** The misses whose key is absent. */
+  public final RateMeter absentMisses = new RateMeter();
+
   public final KeySampler cacheHitKeys = new KeySampler();
 
   private volatile @Nullable DistinctKeySample requestedKeys = new DistinctKeySample();

@@ -52,6 +52,7 @@ public final class OpenPartition implements AutoCloseable {
 
   private final AtomicReference<@Nullable Range> failedRange = new AtomicReference<>();
   private volatile @Nullable FileHandle handle;
+  private volatile @Nullable ResidentData residentData;
 
   /** A hint for eviction, so a lost update is harmless. */
   private boolean wasRead;
@@ -145,6 +146,15 @@ public final class OpenPartition implements AutoCloseable {
 
   public PartitionIndex getIndex() {
     return index;
+  }
+
+  public @Nullable ResidentData findResidentData() {
+    return residentData;
+  }
+
+  /** The caller closes {@code data}. */
+  public void setResidentData(@Nullable ResidentData data) {
+    residentData = data;
   }
 
   public Disk getDisk() {

@@ -23,6 +23,7 @@ public final class LookupStatistics {
 
   final LongAdder lookups = new LongAdder();
   final LongAdder cacheHits = new LongAdder();
+  final LongAdder residentHits = new LongAdder();
   final LongAdder diskReads = new LongAdder();
   private final LongAdder slowReads = new LongAdder();
   final LongAdder connections = new LongAdder();
@@ -44,6 +45,11 @@ public final class LookupStatistics {
 
   public long getCacheHitCount() {
     return cacheHits.sum();
+  }
+
+  /** Returns the count of lookups that a file's blocks or filter in memory answered. */
+  public long getResidentHitCount() {
+    return residentHits.sum();
   }
 
   public long getDiskReadCount() {

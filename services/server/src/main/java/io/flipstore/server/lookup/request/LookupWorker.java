@@ -15,6 +15,7 @@ import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.disk.ResidentData;
 import io.flipstore.server.lookup.traffic.Caller;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   private final SharedState shared;
   private final RecordSearcher searcher = new RecordSearcher();
   private final FieldProjector projector = new FieldProjector();
+  private final ResidentSearcher residentSearcher = new ResidentSearcher();
   private final SlowReadNotifier slowReads = new SlowReadNotifier();
   private final CallerAdmission admission;
   private final LookupBatch batch = new LookupBatch();
@@ -207,12 +209,33 @@ public final class LookupWorker implements ReadScheduler.Listener {
     read.fileOffset = PartitionIndex.getRangeOffset(read.blockRange);
     read.length = PartitionIndex.getRangeLength(read.blockRange);
     Extent extent = shared.extents.findExtent(read);
-    if (extent != null && !selectExtent(read, extent)) {
+    if (extent == null ? answerFromMemory(read, nowNanos) : !selectExtent(read, extent)) {
       scheduler.releaseRead(read);
       return;
     }
     slowReads.addRead(read, nowNanos);
     scheduler.admitRead(read, nowNanos);
+  }
+
+  /** Returns false if {@code read} needs the disk, for its block or for an out-of-line value. */
+  private boolean answerFromMemory(DiskRead read, long nowNanos) {
+    ResidentData data = read.partition.findResidentData();
+    SearchResult result = data == null ? null : residentSearcher.searchKey(read, data, searcher);
+    if (result == null) {
+      return false;
+    }
+    try {
+      if (result == SearchResult.OUT_OF_LINE) {
+        return !selectExtent(read, searcher.getExtent());
+      }
+      shared.statistics.residentHits.increment();
+      admission.recordMemoryHit(read.caller, read.arrivalNanos, nowNanos);
+      read.startNanos = nowNanos;
+      writeAnswer(read, result == SearchResult.FOUND, nowNanos);
+      return true;
+    } finally {
+      residentSearcher.eraseBlock();
+    }
   }
 
   @Override
@@ -255,7 +278,15 @@ public final class LookupWorker implements ReadScheduler.Listener {
     if (result == SearchResult.OUT_OF_LINE) {
       return selectExtent(read, searcher.getExtent());
     }
-    writeAnswer(read, result == SearchResult.FOUND, nowNanos);
+    boolean isFound = result == SearchResult.FOUND;
+    shared.cache.recordDiskRead(
+        read.partition.getFileId(),
+        read.hash,
+        read.keyLength,
+        isFound ? searcher.getValueLength() : 0);
+    if (writeAnswer(read, isFound, nowNanos)) {
+      read.requester.flushAnswer(read);
+    }
     return false;
   }
 
@@ -294,9 +325,13 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
   }
 
+  /** Returns false if it redirected the lookup. */
   @SuppressWarnings(
       "ReferenceEquality") // The value is in read.data itself or in the searcher's buffer.
-  private void writeAnswer(DiskRead read, boolean isFound, long nowNanos) {
+  private boolean writeAnswer(DiskRead read, boolean isFound, long nowNanos) {
+    if (!isFound) {
+      read.entry.traffic.absentMisses.recordEvent();
+    }
     Requester requester = read.requester;
     ByteBuffer value = isFound ? searcher.getValueBuffer() : read.data;
     int valueOffset = isFound ? searcher.getValueOffset() : 0;
@@ -316,7 +351,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
     if (valueLength > Datagrams.MAX_VALUE_BYTES && !requester.acceptsLongValues()) {
       redirectLookup(read, FrameType.USE_CONNECTION);
-      return;
+      return false;
     }
     ByteBuf out =
         requester.getBuffer(
@@ -332,7 +367,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
         value.clear();
       }
     }
-    requester.flushAnswer(read);
+    return true;
   }
 
   void writeError(

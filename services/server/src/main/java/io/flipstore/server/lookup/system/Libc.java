@@ -29,6 +29,7 @@ public final class Libc {
   private static final int SYS_PREAD = IS_ARM ? 67 : 17;
   private static final int SYS_FCNTL = IS_ARM ? 25 : 72;
   private static final int SYS_MMAP = IS_ARM ? 222 : 9;
+  private static final int SYS_MPROTECT = IS_ARM ? 226 : 10;
   private static final int SYS_MUNMAP = IS_ARM ? 215 : 11;
   private static final int SYS_FALLOCATE = IS_ARM ? 47 : 285;
   private static final int SYS_FADVISE = IS_ARM ? 223 : 221;
@@ -47,10 +48,13 @@ public final class Libc {
   private static final int O_CLOEXEC = 0x80000;
   private static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
   private static final int POSIX_FADV_RANDOM = 1;
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_COLLAPSE = 25;
+  private static final int PROT_NONE = 0;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_SHARED = 1;
+  private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final long ERRNO_OFFSET =
       Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   public static final int CLOCK_REALTIME = 0;
@@ -216,6 +220,31 @@ public final class Libc {
 
   /** Maps {@code descriptor} for reading and writing, until {@link #unmapMemory}. */
   static MemorySegment mapShared(int descriptor, long offset, long sizeBytes) throws IOException {
+    return mapMemory(PROT_READ_WRITE, MAP_SHARED, descriptor, offset, sizeBytes);
+  }
+
+  /** Returns address space that lasts as long as {@code arena}, for {@link #commitPages}. */
+  public static MemorySegment reservePages(long sizeBytes, Arena arena) throws IOException {
+    return mapMemory(PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1, 0, sizeBytes)
+        .reinterpret(arena, Libc::unmapMemory);
+  }
+
+  /** Makes reserved pages accessible. Each is zero, and takes memory from its first write. */
+  public static void commitPages(MemorySegment memory) throws IOException {
+    int result = callSystem(SYS_MPROTECT, memory.address(), memory.byteSize(), PROT_READ_WRITE);
+    if (result < 0) {
+      throw new IOException("mprotect failed with errno " + -result);
+    }
+    callSystem(SYS_MADVISE, memory.address(), memory.byteSize(), MADV_HUGEPAGE);
+  }
+
+  /** Returns the memory of committed pages to the system. They then read as zeros. */
+  public static void discardPages(MemorySegment memory) {
+    callSystem(SYS_MADVISE, memory.address(), memory.byteSize(), MADV_DONTNEED);
+  }
+
+  private static MemorySegment mapMemory(
+      int protection, int flags, int descriptor, long offset, long sizeBytes) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long address =
           callSystem(
@@ -223,8 +252,8 @@ public final class Libc {
               SYS_MMAP,
               0,
               sizeBytes,
-              PROT_READ_WRITE,
-              MAP_SHARED,
+              protection,
+              flags,
               descriptor,
               offset);
       if (address < 0) {

@@ -10,8 +10,12 @@ import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class RecordCacheTest {
   private static final KeyHasher HASHER = new KeyHasher(0);
@@ -106,6 +110,48 @@ class RecordCacheTest {
           IntStream.range(0, 8).parallel().map(seed -> countVerifiedHits(cache, seed)).sum();
       assertThat(hitCount).isGreaterThan(10_000);
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void doublingKeepsEveryEntryAndErasingFindsItsCopies() {
+    try (RecordCache cache = new RecordCache(64 << 10, /* canGrow= */ true)) {
+      for (int i = 0; i < 100; i++) {
+        cache.putValue(
+            1, HASHER.hashKey(createKey(i)), createKey(i), 4, ByteBuffer.allocate(40), 0, 40);
+      }
+      assertThat(cache.tryDoubleSize()).isTrue();
+      assertThat(cache.tryDoubleSize()).isTrue();
+      assertThat(countCachedKeys(cache)).isEqualTo(100);
+
+      cache.eraseEntries(fileId -> fileId == 1);
+      assertThat(countCachedKeys(cache)).isZero();
+      cache.halveSize();
+      assertThat(countCachedKeys(cache)).isZero();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void readersSeeOnlyWholeValuesWhileTheSizeChanges() {
+    try (RecordCache cache = new RecordCache(64 << 10, /* canGrow= */ true)) {
+      CompletableFuture<Integer> hitCount =
+          CompletableFuture.supplyAsync(() ->
+              IntStream.range(0, 2).parallel().map(seed -> countVerifiedHits(cache, seed)).sum());
+      while (!hitCount.isDone()) {
+        assertThat(cache.tryDoubleSize()).isTrue();
+        cache.halveSize();
+        LockSupport.parkNanos(100_000);
+      }
+      assertThat(hitCount.join()).isGreaterThan(10_000);
+    }
+  }
+
+  private long countCachedKeys(RecordCache cache) {
+    return IntStream.range(0, 100)
+        .mapToObj(RecordCacheTest::createKey)
+        .filter(key -> cache.findValue(1, HASHER.hashKey(key), key, 0, 4, destination, 0) == 40)
+        .count();
   }
 
   private static int countVerifiedHits(RecordCache cache, int seed) {

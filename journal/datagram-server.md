@@ -15,7 +15,7 @@ A server had to answer encrypted datagrams with the same read path as its connec
 ## Wrong guesses
 - The congestion detector first got the kernel's arrival time. Then the requests that one pause had delayed could fill a whole interval, and raise the load signal.
   Starting each interval at its first read fixed that, but changes TCP's behaviour too. Four tests of the client's queueing model failed with it, of which two pass without it. So the detector gets the time at which the loop read the request, as on TCP.
-  Timeouts and latency metrics use the arrival time. **A queue in the socket buffer therefore sheds no load**, until its lookups time out.
+  Timeouts and latency metrics use the arrival time. A queue in the socket buffer therefore shed no load, until it got [its own detector](cpu-overload.md).
 - Port reservations locked a block by binding its first UDP port, which silently left that server on TCP.
 
 ## CPU per lookup

@@ -2,7 +2,7 @@
 
 ## Problem
 In a rehearsal with five servers on two cores, JIT compilers took 43% of the server cores when the load began, and caused the only failed lookups.
-The goal was a CPU time from the start through 30 s at 1,500 lookups/s of at most three times a later 30 s. **It is missed.** The start alone takes 10 to 12 CPU-seconds, and a warm 30 s takes 3.5 to 4.5.
+The goal was a CPU time from the start through 30 s at 1,500 lookups/s of at most three times a later 30 s. **It is missed**, with 3.2 times after the [second attempt](#second-attempt-make-compiling-cheaper). After the first, the start alone took 10 to 12 CPU-seconds, and a warm 30 s took 3.5 to 4.5.
 
 ## Method
 One server with TLS, one loop, a 1 GB heap and two cores restarts on its data, and gets 1,500 uncached datagram lookups/s from 20 tickets about 3 s later (`bench server-cpu --udp`).
@@ -39,8 +39,42 @@ CPU-seconds, in alternating runs.
 
 Taking traffic in steps was not tried: the loop is as fast in its first seconds as later, and the rest of a zone's lookups would cross zones.
 
-## What stands in the way
+## What stood in the way
 JDK 25 caches profiles but no compiled code, so about 5 s of C2 and 1.7 s of C1 remain wherever they are placed. Netty's loop is still discarded once at its first wake-up from another thread,
 and the JDK's AES key schedule several times during the first TLS handshakes.
 
 An idle server, 25 to 55 s after a load, used 0.032 cores: heartbeats 0.008, the collector 0.009, compilers 0.006, and five polling threads about 0.001 each. The lookup loop used 0.0001.
+
+## Second attempt: make compiling cheaper
+The first attempt moved the compiler's work, and its runs were too noisy to see that this work could shrink. This time four variants ran at the same time on the same cores, as in [lookup-roofline.md](lookup-roofline.md).
+That machine was about twice as slow, so compare only within a row. `-XX:+LogCompilation` showed three causes.
+
+1. C2 compiled each method of the call chain with all its callees inlined, and again after each new branch. `RecordCache.putValue` alone took 1.3 s, because every access to a `MemorySegment` expands to dozens of methods.
+2. Each TLS context protected its in-memory key with PBKDF2, whose compilation took 0.8 s.
+3. The warm-up sent 56,000 lookups, 20,000 of them over TCP. On busy cores most ran in the interpreter or with profiling, while their code waited for the compiler.
+
+| Change | Result, in CPU-seconds | The warm loop | Decision |
+|---|---|---|---|
+| `FreqInlineSize=60`, `InlineSmallCode=1000` | C2 until the code is warm: 6.9 to 4.3, and 9.1 to 4.8 | From equal to 6% slower at 1,500/s, and no slower in batches | Kept |
+| Tier 3 thresholds times 5 | C1 at the start: 2.1-2.4 to 1.5 | Equal | Kept at 2.5 times, which was not measured by itself |
+| A JKS key store, a warm-up of 8,000 with a tenth over TCP, and a wait for the compilers after every 400 lookups | With the two rows above, the start: 22.4 to 13.5. The warm-up's own loop: 7.2 to 3.0 | | Kept |
+| No loop unrolling, unswitching or predication | C2: 4.3 to 3.9, and 4.8 to 4.9 | 19% slower in batches | Committed in 82989e9d on a run at 1,500/s, where it costs nothing, and then removed |
+| C2's thresholds times 20, and a list of hot packages with low ones | C2 in a swap: 1.2 to 0.8, and no less for the lookup path | 10 to 15% slower: callees outside the list keep profiling | Rejected |
+| That, without uncommon traps (`PerMethodTrapLimit=0`) | C2: 7.5 to 9.0 | Equal | Rejected |
+| C1 only | The start: 11.1 to 7.2 | 50% slower. C1 has no AES intrinsics | Rejected |
+| A class archive for ZGC | The main thread: 5.7 to 4.0, in consecutive runs | | Not built: only `local start` creates archives, and a server's installation is often read-only |
+
+`measure-server-start`, three runs of each, all at the same time on a 32-core virtual machine:
+
+| CPU-seconds | Until ready | First 30 s | Second 30 s | Ratio | Idle, in cores |
+|---|---|---|---|---|---|
+| Before | 21.2, 20.9, 21.2 | 8.8, 8.3, 9.8 | 6.2, 6.2, 6.3 | 4.8 | 0.025 to 0.027 |
+| After | 12.0, 12.6, 11.8 | 8.6, 8.2, 8.3 | 6.2, 6.3, 6.4 | **3.2** | 0.025 to 0.027 |
+
+The largest part is now the main thread, which loads 6,000 classes from jars.
+
+**An idle server misses its goal of 0.005 cores.** ZGC's director wakes 100 times a second, and the collector alone takes 0.007. Generational Shenandoah took more.
+Heartbeats take 0.011 at two a second, spread over HTTP, TLS and JSON, and the compilers 0.008 in the first minutes. Polling the cache's eraser and warmer twice a second in place of ten times made no visible difference.
+
+**`flipstore get` misses its goal of 0.3 s.** In five alternating runs the median was 1.95 s without an archive, 1.32 with a class archive and 1.02 with an AOT cache trained on that very command.
+That ratio would turn a quiet machine's 0.6 s into 0.46, and needs a second cache of 36 MB, so it was not built. Two fifths of the main thread's time is the wait for the first connection, mostly its TLS handshake. A fifth is picocli.

@@ -1,0 +1,29 @@
+# The roofline of a datagram lookup
+
+## Problem
+At full size a server gets 1,700 lookups/s, and its loop used 100 us for each, where an unencrypted C echo used 40. The guess was that system calls and the garbage of AES-GCM made the difference, and that one ring for packets and reads would remove much of it.
+
+## Method
+Equal runs on the shared machine differed by a factor of two. So four servers and two C programs ran at the same time on two cores, and one generator sent each 1,500 Poisson lookups/s from 1,000 tickets. Half needed a disk read.
+Ratios then repeated within about 5%. The C floor decrypts and encrypts with OpenSSL's AES-256-GCM and a new key each time, and makes the same 4 KiB direct read. It has no session, index, checksum or cache. The machine has no cycle counters.
+
+| Loop | us per lookup | Context switches |
+|---|---|---|
+| C, with epoll, `recvmmsg`, `sendmmsg` and a ring for reads, as the server | 50.6 | 1.24 |
+| C, with one ring: multishot receive, queued sends, deferred task work and one system call per cycle | 50.4 | 1.21 |
+| Both, without the read | 32.9; 34.3 | 0.87; 0.85 |
+| Flipstore | 97.5 | 1.22 |
+| **With huge pages, which under ZGC cover only the compiled code** | 90.7 | 1.24 |
+| The same with the serial collector and a young generation of 2 MB, which stays in the processor's cache | 88.3 | 1.23 |
+
+Under `strace`, which makes batches larger, a request packet had about 0.9 `epoll_pwait2`, 0.7 `recvmmsg`, 0.4 `io_uring_enter` and 0.7 `sendmmsg`. No call was spare.
+
+## What this says
+- **One ring gains nothing, even in C.** The kernel's time is in the wake-up (10% of the loop), the virtual disk's notification (12%) and the UDP stack, which both designs need. It was not built.
+- **The garbage costs at most 3%.** A young generation that never leaves the cache gained that much, although it also has no load barriers.
+- **The rest is cold caches.** The kernel takes 50 to 60% of the loop, which is about the whole C program. The Java part is flat: the AES key schedule has 3%, `startLookup` 2%, the session's search 1.5%, and nearly every other method under 1%.
+  A whole lookup costs under 30 us when it comes in a batch. So most of the time is spent on fetching code and data again after each sleep, which is why huge pages help.
+- Generational Shenandoah had the same loop time, and its own threads used 0.04 cores more.
+
+The server is at 1.8 times the floor, and **the goal of 1.3 is missed**. Only fewer wake-ups or a much smaller path would change that. [server-cpu.md](server-cpu.md) has the cost of the former in latency.
+The latter needs a loop without Netty and a cipher without the JDK's provider layers, which the design does not allow.

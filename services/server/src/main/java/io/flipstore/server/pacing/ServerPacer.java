@@ -109,6 +109,18 @@ public final class ServerPacer {
     return sustainedBytesPerSecond;
   }
 
+  /**
+   * Returns how many downloads to each disk the present rate needs. A thread competes with the
+   * lookups for a core while it is behind that rate, as in a handshake or in code that is not
+   * compiled yet. See journal/transfer-cost.md.
+   */
+  public int computeThreadsPerDisk() {
+    long limit = downloadLimiter.getBytesPerSecond();
+    double fraction =
+        limit <= demand.floorBytesPerSecond ? 1 : (double) limit / settings.baseNetworkRate().bytes();
+    return (int) Math.ceil(settings.downloadThreads() * Math.min(1, fraction));
+  }
+
   public double getLookupDelaySeconds() {
     return lookupDelayNanos / 1e9;
   }

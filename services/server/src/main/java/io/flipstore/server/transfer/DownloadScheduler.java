@@ -50,6 +50,10 @@ final class DownloadScheduler {
   private List<Volume> targets = List.of();
   private List<Volume> healthyVolumes = List.of();
   private int maxSelectedCount;
+
+  /** No download starts beyond this count. A pause would cost a running one its connection. */
+  private int maxStartedCount;
+
   private boolean hasUrgentDownload;
 
   DownloadScheduler(
@@ -87,6 +91,8 @@ final class DownloadScheduler {
           isFailing(build) && threadCount > 0
               ? Math.max(threadCount, selected.size() + 1)
               : threadCount;
+      maxStartedCount =
+          isFailing(build) ? maxSelectedCount : context.pacer().computeThreadsPerDisk() * targets.size();
       if (build.manifest == null) {
         selectManifest(build, nowNanos);
       } else {
@@ -172,7 +178,7 @@ final class DownloadScheduler {
   }
 
   private void selectNewPartitions(LocalBuild build, BitSet missing, long nowNanos) {
-    while (hasFreeThread() && !missing.isEmpty()) {
+    while (canStartDownload() && !missing.isEmpty()) {
       int partition = choosePartition(missing);
       missing.clear(partition);
       Volume volume = chooseVolume(build, partition);
@@ -318,7 +324,8 @@ final class DownloadScheduler {
       Transfer download,
       long nowNanos,
       TransferPool.Listener listener) {
-    if (!hasFreeThread() || download.isAwaitingRetry(nowNanos)) {
+    if (!(download.isRunning() ? hasFreeThread() : canStartDownload())
+        || download.isAwaitingRetry(nowNanos)) {
       return;
     }
     selected.add(download);
@@ -341,6 +348,10 @@ final class DownloadScheduler {
     errorLog.warn("Cannot download a file of table " + build.key.table(), failure);
     build.consecutiveFailureCount++;
     build.nextDownloadStartNanos = BootClock.readNanos() + FAILURE_DELAY_NANOS;
+  }
+
+  private boolean canStartDownload() {
+    return selected.size() < maxStartedCount;
   }
 
   private boolean hasFreeThread() {

@@ -103,6 +103,18 @@ class PacingTest {
   }
 
   @Test
+  void lowRateGetsOneThreadUnlessADeadlineSetsIt() {
+    createBusyServer();
+    assertThat(pacer.computeThreadsPerDisk()).isOne();
+    runServer(4, true, 100, 100);
+    assertThat(pacer.computeThreadsPerDisk()).isEqualTo(4);
+    runServer(3, true, 9000, 100);
+    assertThat(pacer.computeThreadsPerDisk()).isOne();
+    pacer.updateRates(new Demand(20_000_000, 10_000_000, false, 1));
+    assertThat(pacer.computeThreadsPerDisk()).isEqualTo(4);
+  }
+
+  @Test
   void eachRateIsTheLargerOfItsBaseRateAndTheTargetRate() {
     createBusyServer();
     demand = new Demand(150_000_000, 1_000_000, false, 1);

@@ -71,7 +71,7 @@ The warm gain is within the noise there. In two more alternating runs, under the
 | 140 patches, 8% changed: transfer threads | 3.63, 2.91, 3.45 | 3.37, 2.66, 3.25 |
 
 A patch spends 0.8 on the hash, 0.5 on reading its base, 0.4 on writes, 0.4 on requests and about 0.3 on the merge.
-An upload to a peer took 2.05 and 2.20, and takes 1.80 and 1.70 with one wait per chunk. Its largest part is one socket write per TLS record. Downloads from peers have no buffered socket, and were not measured.
+An upload to a peer took 2.05 and 2.20, and takes 1.80 and 1.70 with one wait per chunk. Its largest part is one socket write per TLS record.
 
 ## Not built
 
@@ -88,3 +88,27 @@ without chunk signatures. The service's time in SHA-256 fell from 1.5 to 0.7 s/G
 
 MD5 costs 1.55 s/GB and stays. S3Proxy computes it in a final method, and also serves it as `Content-MD5`, so a substitute would make other S3 tools report corruption.
 A GET is written in pieces of 16 KiB by S3Proxy's handler, which has no setting for that.
+
+## A server's first swap
+
+At full size the compilers still took as much as the transfers, 8% of the server cores each. One server with two processors and 1,700 Zipf lookups/s swapped 20 tables, 1 GB in 60 files, over TLS.
+The machine was heavily shared: one SHA-256 pass cost 1.0 to 1.5 CPU-seconds per GB. async-profiler's `features=comptask` attributed C2's time to methods. These are single runs, in CPU-seconds.
+
+| | C2 | Of that: canary; AES-GCM | C1 | Transfers |
+|---|---|---|---|---|
+| Before | 7.1 | 2.1; 1.5 | 2.1 | 9.2 |
+| Canary, warmer, routing and the JDK's collections left to C1, and no inlining within AES-GCM | 2.7 | 0; 0.6 | 1.9 | 8.3 |
+| With the JVM options of [warm-start.md](warm-start.md) too | 1.8 | 0; 0.2 | 1.7 | 8.0 |
+
+Datagrams and downloads share the JDK's AES-GCM code. The first large record took a new branch there, which discarded the lookups' compiled code too. On a quiet machine, a server with 25,000 lookups/s now deoptimized
+one to three methods in the first 8 s of its first swap, and its client 10 to 13, all but a few at the first routing change.
+
+**An HTTP client of our own would not reach the goal.** A prototype read 240 MB in each of four ways, with SHA-256, direct writes of 256 KiB and a sleep after each. These are CPU-seconds per GB in four rounds after a cold one.
+
+| The SDK, from the blob service | `HttpsURLConnection`, from a peer | A bare `SSLEngine` loop that hashes from its own buffer, from a peer | SHA-256 alone |
+|---|---|---|---|
+| 5.4, 6.5, 6.9, 6.2 | 5.0, 5.3, 5.5, 5.1 | 4.9, 4.7, 5.1, 5.1 | 1.0, 1.1, 1.1, 1.3 |
+
+The least code that Java allows costs 4.4 passes there, against 5.6, and only 5% less than `HttpsURLConnection` from the same source. It was not built.
+
+**Downloads from peers** now have the buffered socket too. Receiving and decrypting took 1.99, 2.14 and 2.02 CPU-seconds per GB without it, and 1.64, 1.93 and 1.70 with it, alternating.

@@ -112,3 +112,24 @@ one to three methods in the first 8 s of its first swap, and its client 10 to 13
 The least code that Java allows costs 4.4 passes there, against 5.6, and only 5% less than `HttpsURLConnection` from the same source. It was not built.
 
 **Downloads from peers** now have the buffered socket too. Receiving and decrypting took 1.99, 2.14 and 2.02 CPU-seconds per GB without it, and 1.64, 1.93 and 1.70 with it, alternating.
+
+## Fewer threads at a low rate
+
+**Problem.** Five servers on four cores of a quiet machine, with 50,000 lookups/s, had a p99 of over 100 ms in the first seconds of a swap. Each thread's `schedstat` showed why.
+The lookup loops, at nice -10, fell from 65% to 42% of the cores and waited 3 s per second, because about 35 other threads were runnable: 15 for transfers, and the compilers.
+The transfers were in handshakes and cold code, and so behind their rate, where the limiter never blocks. Safepoints took up to 31 ms.
+
+A server now starts downloads in proportion to its share of the base rate, so one at first. A lower priority was rejected by reasoning: an unprivileged thread cannot raise it again when a deadline nears.
+
+```sh
+run-scenario swap tls=true echo_steps= publish_through_api=true window=2 generations=2 preloaded_generations=1 servers_per_host=5 server_cores=4 load_cores=12 \
+  keys=10000000 tables=5 partitions=20 'server_java_options=-Xmx1g -XX:ActiveProcessorCount=2' node_settings=lookup.threads=1 cache_size=16MiB \
+  distribution=zipf rate=50000 clients=40 load_processes=4 warm_up=16 'steps=wait:8 swap'
+```
+
+| Three alternating runs, ms | Steady p99 | Swap p90 | Swap p99 | Its first 2 s | Failed | Seconds |
+|---|---|---|---|---|---|---|
+| Four threads (de7bae2b) | 3.5, 2.2, 5.3 | 15.6, 3.2, 2.7 | 178, 28, 35 | 147, 52, 92 | 501, 0, 0 | 19, 19, 19 |
+| By the share | 5.5, 2.0, 1.6 | 3.8, 1.5, 0.8 | 49, 20, 3.7 | 62, 121, 8.8 | 0, 0, 0 | 20, 19, 17 |
+
+Each pair improved, but the ranges overlap, and the first window is not reliably better. The compilers remain unpaced.

@@ -56,6 +56,14 @@ Warming used the time that was left, as it does in 0.4.0.
 **0.2 ms is missed**, and 20 GB were not run. In both new runs the worst window holds the flip and the canary check, and the next worst the publish or the deletion. Each load JVM was seeing its first swap. The causes were not isolated.
 Writes of 256 KiB did not raise the p90 (0.49 against 0.51). The slow start costs a first swap about one second.
 
+## A lower target for the wait for a core
+
+At full size the lookups' p90 rose 1.87 times in a swap. That is about what a target of twice the baseline permits, so cheaper work would only shorten the swap.
+A lower target for all delay fails on machines with stalls, as above. So the probe's thread now reads its own run-queue wait, and that part of the baseline may grow by a quarter (a48bbd4c).
+
+In a model where each 1% of the base rate adds 2% to a delay of 4 ms, the rate falls from about half to under a fifth. It changes nothing while the baseline is under 0.5 ms.
+Five servers on four quiet cores showed no effect in two alternating pairs: a swap p99 of 89 and 10 ms before, and 12 and 83 after.
+
 ## The curve
 
 The machines' noise exceeds the effect, so a temporary build (the patch in 534725d4) changed the parameters every second, in random order, during continuous swaps.

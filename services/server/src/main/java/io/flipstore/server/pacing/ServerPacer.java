@@ -117,7 +117,9 @@ public final class ServerPacer {
   public int computeThreadsPerDisk() {
     long limit = downloadLimiter.getBytesPerSecond();
     double fraction =
-        limit <= demand.floorBytesPerSecond ? 1 : (double) limit / settings.baseNetworkRate().bytes();
+        limit <= demand.floorBytesPerSecond
+            ? 1
+            : (double) limit / settings.baseNetworkRate().bytes();
     return (int) Math.ceil(settings.downloadThreads() * Math.min(1, fraction));
   }
 

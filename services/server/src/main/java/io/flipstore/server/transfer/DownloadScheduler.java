@@ -92,7 +92,9 @@ final class DownloadScheduler {
               ? Math.max(threadCount, selected.size() + 1)
               : threadCount;
       maxStartedCount =
-          isFailing(build) ? maxSelectedCount : context.pacer().computeThreadsPerDisk() * targets.size();
+          isFailing(build)
+              ? maxSelectedCount
+              : context.pacer().computeThreadsPerDisk() * targets.size();
       if (build.manifest == null) {
         selectManifest(build, nowNanos);
       } else {

@@ -32,18 +32,9 @@ final class BusyPollStrategy implements SelectStrategy {
       return EmbeddedClient.TRANSPORT.createEventLoopGroup(threadCount, THREAD_NAME);
     }
     IoHandlerFactory epoll =
-        Long.getLong("coalesce", 0) > 0
-            ? EpollIoHandler.newFactory(
-                0,
-                () ->
-                    new CoalescingStrategy(
-                        Duration.ofNanos(1000 * Long.getLong("coalesce", 0)),
-                        System::nanoTime,
-                        java.util.concurrent.locks.LockSupport::parkNanos))
-            : duration.isZero()
-                ? EpollIoHandler.newFactory()
-                : EpollIoHandler.newFactory(
-                    0, () -> new BusyPollStrategy(duration, System::nanoTime));
+        duration.isZero()
+            ? EpollIoHandler.newFactory()
+            : EpollIoHandler.newFactory(0, () -> new BusyPollStrategy(duration, System::nanoTime));
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(THREAD_NAME, true),

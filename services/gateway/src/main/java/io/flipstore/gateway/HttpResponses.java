@@ -23,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Creates the gateway's HTTP responses. */
 final class HttpResponses {
   private static final AsciiString VERSION = AsciiString.cached("Flipstore-Version");
-  private static final AsciiString TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
-  private static final AsciiString NOSNIFF = AsciiString.cached("nosniff");
-  private static final AsciiString RESOURCE_POLICY =
-      AsciiString.cached("cross-origin-resource-policy");
-  private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
   private static final byte[] EMPTY_BODY = {};
 
   // No header contains text from a request.
@@ -56,10 +51,7 @@ final class HttpResponses {
     return HEADERS_FACTORY
         .newHeaders()
         .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .add(HttpHeaderNames.CONTENT_LENGTH, bodyBytes)
-        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-        .add(TYPE_OPTIONS, NOSNIFF)
-        .add(RESOURCE_POLICY, SAME_ORIGIN);
+        .add(HttpHeaderNames.CONTENT_LENGTH, bodyBytes);
   }
 
   static FullHttpResponse createJsonResponse(int status, Object body) {

@@ -17,7 +17,7 @@ final class PartialRequest {
   /** The input since the slice in which the last request ended. */
   private long inputBytes;
 
-  /** What Netty's decoder has taken since its last message. */
+  /** What the decoder has taken since its last message. */
   private long undecodedBytes;
 
   private long chargedUndecodedBytes;

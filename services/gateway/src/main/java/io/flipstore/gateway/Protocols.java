@@ -3,8 +3,6 @@ package io.flipstore.gateway;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.redis.RedisDecoder;
 
 /** Adds the handlers of each protocol to a new connection. */
 record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints monitoring) {
@@ -14,16 +12,14 @@ record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints
   void addRespHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
     Session session = addSession(pipeline, queue);
     pipeline.addLast(
-        new RedisDecoder(/* decodeInlineCommands= */ true),
-        new RespCommandAggregator(queue.partialRequest),
-        new RespHandler(backend, queue, session));
+        new RespDecoder(queue.partialRequest), new RespHandler(backend, queue, session));
   }
 
   void addHttpHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
     Session session = addSession(pipeline, queue);
     HttpHeadersFactory headers = HttpRequestAggregator.createHeadersFactory(queue.partialRequest);
     pipeline.addLast(
-        new HttpResponseEncoder(),
+        new HttpEncoder(),
         new HttpDecoder(
             new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)

@@ -1,10 +1,10 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.FlipstoreClient;
+import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.redis.RedisCodecException;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +68,7 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    Throwable cause = failure instanceof RedisCodecException ? failure : failure.getCause();
-    if (cause instanceof RedisCodecException) {
+    if (failure.getCause() instanceof ProtocolException cause) {
       Reply reply = new Reply(0, writer::writeError);
       reply.setFailure(new IllegalArgumentException("Protocol error: " + cause.getMessage()));
       queue.addReply(reply);

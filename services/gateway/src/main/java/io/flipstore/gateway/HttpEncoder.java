@@ -9,9 +9,11 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 /** Appends the headers that every final response has, which are encoded only once. */
 final class HttpEncoder extends HttpResponseEncoder {
   private static final byte[] COMMON_HEADERS =
-      ("cache-control: no-store\r\n"
-              + "x-content-type-options: nosniff\r\n"
-              + "cross-origin-resource-policy: same-origin\r\n")
+      """
+      cache-control: no-store\r
+      x-content-type-options: nosniff\r
+      cross-origin-resource-policy: same-origin\r
+      """
           .getBytes(US_ASCII);
 
   @Override

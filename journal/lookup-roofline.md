@@ -27,3 +27,24 @@ Under `strace`, which makes batches larger, a request packet had about 0.9 `epol
 
 The server is at 1.8 times the floor, and **the goal of 1.3 is missed**. Only fewer wake-ups or a much smaller path would change that. [server-cpu.md](server-cpu.md) has the cost of the former in latency.
 The latter needs a loop without Netty and a cipher without the JDK's provider layers, which the design does not allow.
+
+## Peers
+`SERVERS='flipstore-udp valkey-tls kvrocks-tls' FIRST_SERVER_CORE=8 DISK_KEYS=10000000 ROUNDS=2 DURATION=2s compare-peers`, on a 32-core virtual machine that also ran two other benchmarks.
+Each server is pinned to one core, encrypts, and has 50 clients without pipelining. Kvrocks has its files in the page cache, and Flipstore reads the disk. The figures are lookups/s in each round.
+
+| | Flipstore | Peer | Ratio |
+|---|---|---|---|
+| Cached, saturated | 69,000; 88,000 | Valkey: 64,000; 69,000 | 1.1; 1.3 |
+| Cached, open loop within a p99 of 5 ms | 61,000; 73,000 | 53,000; 49,000 | 1.1; 1.5 |
+| From disk, saturated | 59,000; 60,000 | Kvrocks: 28,000; 38,000 | 2.1; 1.6 |
+| From disk, open loop within a p99 of 5 ms | 40,000; 32,000 | 19,000; 36,000 | 2.1; 0.9 |
+
+**Twice the peers is missed.** The search is noisy, since one stall fails a step of 2 s and lowers the result by a tenth.
+In an earlier run, four loops on four cores answered 285,000 cached lookups/s at 13 us each, so they scale. From disk they reached 135,000 at 25 us each, for a reason that was not examined.
+
+Less inlining ([warm-start.md](warm-start.md)) may cost something at saturation. These are the median and the range of three rounds in us, with one server after the other:
+
+| | Less inlining | The default | bb68e369 |
+|---|---|---|---|
+| Cached | 12.0 (11.8-14.7) | 13.2 (10.0-18.0) | 12.1 (9.7-12.3) |
+| From disk | 22.3 (21.1-30.5), and 16.5 to 16.8 in the peers' run | 17.9 (17.8-51.1) | 17.3 (15.9-19.9) |

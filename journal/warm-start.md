@@ -73,6 +73,10 @@ That machine was about twice as slow, so compare only within a row. `-XX:+LogCom
 
 The largest part is now the main thread, which loads 6,000 classes from jars.
 
+**A rolling restart fails no lookup, and misses the goal of 1.25 times the steady p99.** The run was `run-scenario faults` with TLS, two servers per zone, 30,000 lookups/s and `steps=wait:10 rolling-restart:30`, twice for each version.
+The worst window's p99 went from 2.2-2.3 to 5.6-5.7 ms, and before these changes from 2.2-2.5 to 5.6-7.1. A tenth of the lookups cross zones meanwhile, which adds 1 ms, and the restarted server shares six cores with the others.
+Taking traffic in steps was again not built: about 1 s of C2 remains once the port is bound, and a server that falls behind now [asks for less load](cpu-overload.md).
+
 **An idle server misses its goal of 0.005 cores.** ZGC's director wakes 100 times a second, and the collector alone takes 0.007. Generational Shenandoah took more.
 Heartbeats take 0.011 at two a second, spread over HTTP, TLS and JSON, and the compilers 0.008 in the first minutes. Polling the cache's eraser and warmer twice a second in place of ten times made no visible difference.
 

@@ -42,7 +42,7 @@ A rehearsal of faults at the start, against the deoptimizations, was not built. 
 One of them is enough to compile the whole inlined path again, and a library cannot set the flags that limit inlining.
 
 Machines without steal time failed some lookups too, all from the first second. Lookups that were in flight when their group went down still waited for hedge tokens.
-They are now repeated at once. That also repaired a case of the queueing model (two zones cut off, over TCP) that the later hedge check had broken.
+They are now repeated at once. That also repaired a case of the queueing model (two zones cut off) that the later hedge check had broken.
 
 ## An idle server that stayed ejected
 The later hedge check also moved one seed of the model below its goodput limit, to 0.883 against 0.9. Four guesses changed nothing: a wider spread of the waits that batches accept,

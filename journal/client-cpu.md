@@ -56,3 +56,16 @@ They were ejected for twice the time since their first lost race, although they 
 | And batch windows that do not shrink for small lookups during an overload | 0.903-0.959, mean 0.939 | 0.918-0.971, mean 0.947 |
 
 With 150 clients it stays at 0.894 to 0.927, since 7% of the reads are for batches that another server refuses.
+
+## Large batches behind a mostly stopped zone
+One more case of the model had passed by chance: batches of 2,000 keys failed for 7 of 24 seeds with TCP, and 4 with datagrams. A trace showed that over TCP their hedges waited 400 ms for permission to open a connection.
+
+| Change | Seeds that fail, TCP; datagrams |
+|---|---|
+| The first hedge leaves a zone that has answered nothing | 11; 4 |
+| No second hedge while the first one's server makes progress | 9; 3 |
+| A batch may leave its zone after an eighth of its timeout | 8; 3 |
+| No longer delay for a batch when the budget is low | 4; 12 |
+| **A batch that may leave its zone may also open connections** | **3; 4** |
+
+The rest is capacity: such a batch occupies a whole replica group for 133 ms, and several arrive together.

@@ -79,3 +79,8 @@ The figures are p90 / p99 in ms of the worst window and zone.
 
 The goal of 2 / 5 ms is missed in the swap and the kill. The swap's p99 comes from its first window in each run, and the others had 5 to 12 ms. The swap took 23 to 25 s, against 18 to 22.
 The generator was saturated in those two periods of e95a4f1a, and in none of 5deed7d9.
+
+## What TCP still needs
+The mesh's code was to go if TCP met its tests without it. It does not. In the model with 336 servers per zone, a zone that is cut off fails no lookup with the background connections, and 92% without them.
+With two groups per zone, a client has at most 150 connections with fallback groups, and 221 without. Both stay, for blocked UDP and for values of over 1 KiB.
+BoringSSL makes a server's handshake 2.5 times cheaper and a message no cheaper ([measured earlier](overload-and-handshakes.md)). TCP also fails in steady state at full size, where the kernel's third packet is the cost, so it was not integrated.

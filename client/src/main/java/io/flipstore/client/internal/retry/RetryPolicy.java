@@ -270,8 +270,10 @@ final class RetryPolicy {
         router.tryStartSuccessor(lookup, table, nowNanos);
       }
     } else if (isDue
-        // A TLS handshake costs as much as 30 lookups.
-        && (next.endpoint.hasTransport(lookup.needsConnection) || attempt.isAtRisk(nowNanos))
+        // A TLS handshake costs as much as 30 lookups, which the keys of a batch share.
+        && (next.endpoint.hasTransport(lookup.needsConnection)
+            || attempt.isAtRisk(nowNanos)
+            || lookup.isDelayedBulkLookup(nowNanos))
         && (isLost || next.getWindow(lookup.lane).hasRoom())
         && !isCompetingForCapacity(attempt, next, attempt.isAtRisk(nowNanos), nowNanos)) {
       chargeDuplicate(lookup, counters.hedgeCount, nowNanos);

@@ -59,3 +59,17 @@ A builder needs only the bucket, and may run while the coordinators are down.
 
 The leader writes the marker with the level. A new cluster starts at the highest level, as Kafka's does, and an upgraded one needs `finalize-upgrade`.
 The leader refuses a build of format 2 below the level, such as one from another cluster's bucket, even if every server could read it: they could still be downgraded.
+
+## On a local cluster
+A million generated rows of each shape, pushed from CSV into 64 partitions. The sizes include keys, descriptors, the index and the dictionary's copies.
+
+| Bytes per record | Format 1 | Now | Goal |
+|---|---|---|---|
+| 20 columns | 342 | 62.0 | 110 |
+| One of 64 strings | 50.7 | 19.6 | 25 |
+| UUID and segment list | 40.4 | 31.8 | 33 |
+| Cookie and id; 64 hexadecimal digits and id | 29.3; 44.6 | Still format 1: 29.7; 45.0 | No growth |
+
+The column for format 1 is from earlier, larger builds, whose files had less padding for each record. With 8% of the rows changed, the patches had 8% of the bytes for the wide rows and 9% for the lists.
+
+A cluster that release 0.4.0 had created kept format 1 after the upgrade, and wrote format 2 after `finalize-upgrade`, also from Spark. The command of 0.4.0 could then still `get` and `push`, the latter in format 1, and its `verify` reported "too new".

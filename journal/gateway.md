@@ -26,7 +26,7 @@ path. So `gateway.shared` moves the floor to the caller, as a version token. It 
 token.
 
 ## Codecs
-Netty decodes RESP, but has no RESP3, which current clients request; replies use a small writer of our own. Its bulk string
+Netty decoded RESP at first (see the last section), but has no RESP3, which current clients request; replies use a small writer of our own. Its bulk string
 aggregator would buffer far more than a key, so commands are assembled under our own limits.
 
 Two surprises in Netty 4.2.20, both found by tests:
@@ -81,3 +81,27 @@ A second look, with all paths running at the same time so that they share the ho
 So removing polling was a mistake caused by noisy measurements, and `gateway.busy_poll` is back. It stays off by default
 because it used a whole core where blocking used 0.6. In an earlier run on a contended host, even the echo had a p50 of 1.3 to
 3.6 ms and the relay added 0.9 to 2.3 ms, so the host decides more than the gateway's code does.
+
+## Halving the CPU time per lookup: missed
+The goal was half of release 0.4.0's CPU time at 15,000 unpipelined lookups/s. The gateway, the servers and an open-loop generator with 200 connections each had one core of a machine with
+a load average of 33, without TLS. There 0.4.0 cost 52 µs, against 37 on a quiet machine, so only the ratios count. Each row has three alternating runs of the Redis protocol.
+
+| Gateway | CPU per lookup, µs |
+|---|---|
+| 0.4.0, over plain TCP | 53.9, 51.8, 52.1 |
+| With encrypted datagrams and the cache | 57.1, 56.7, 55.8 |
+| And with `RespDecoder` in place of Netty's decoder and an aggregator | 53.0, 53.4, 51.9 |
+| A relay in C that only reads a request, exchanges one datagram with an echo, and writes a reply | 30.1, 29.8, 30.9 |
+
+**The obstacle:** the relay alone costs 58% of 0.4.0, so the goal is below the floor of a process that makes its own system calls for each lookup.
+The gateway makes 4.2 per lookup (2.0 receives, 1.6 sends, 0.6 polls), has 0.16 context switches, and hands nothing to another thread. The kernel has 42 to 49% of its samples.
+The Java half is flat: no method has 4%, and the largest are those that first touch a connection's objects, which suggests cache misses. Allocation was not counted; the collector's threads had about 1%.
+Getting under the floor needs the callers' sockets and the client's on one io_uring, which was not tried.
+
+| Also tried, in an earlier series | Result | Kept |
+|---|---|---|
+| Polling once per 200 µs while busy, so that events share a wake-up | 53.6 and 49.5 against 63.1 and 55.3 µs, but a median latency of 0.83 against 0.36 ms in the quietest run | No. The commit "Try polling the gateway's sockets once per interval" has it |
+| Serial GC with huge pages, compact headers and a young generation of 16 MB | 57.0 and 54.1 against 63.1 and 55.3 µs; within the noise | No |
+| The three constant HTTP headers encoded once | Header code fell from 4.8 to 3.6% of the samples | Yes |
+
+HTTP cost 59.7 and 62.4 µs in that series, against 54.5 and 56.5 for 0.4.0. With 32 pipelined lookups of absent keys, the gateway cost 14 to 17 µs against 11 to 13 for 0.4.0, which encrypts nothing in this set-up.

@@ -109,6 +109,11 @@ final class ModelClient implements ConnectionListener {
     for (int index = 0; index < keyCount; index++) {
       keys[index] = ByteBuffer.allocate(Long.BYTES).putLong(model.random.nextLong()).array();
     }
+    return startRequest(keys);
+  }
+
+  CompletableFuture<?> startRequest(byte[][] keys) {
+    int keyCount = keys.length;
     Request<LookupResult[]> request =
         new Request<>(
             QueueingModel.TABLE,

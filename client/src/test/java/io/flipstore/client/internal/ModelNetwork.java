@@ -6,6 +6,7 @@ import io.flipstore.protocol.datagram.MessageKeys;
 import io.flipstore.protocol.datagram.ServerCodec;
 import io.flipstore.protocol.datagram.TicketClaims;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.wire.AnswerDetails;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
@@ -150,7 +152,17 @@ final class ModelNetwork implements DatagramNetwork {
                     session,
                     counter,
                     out -> {
-                      Frames.writeHeader(out, FrameType.VALUE, requestId, key.readableBytes());
+                      if (server.statesLeases) {
+                        Frames.writeHeader(
+                            out,
+                            FrameType.DETAILED_VALUE,
+                            requestId,
+                            AnswerDetails.BYTES + key.readableBytes());
+                        out.writeLong(
+                            AnswerDetails.encodeDetails(TimeUnit.MINUTES.toNanos(1), 2000, 3000));
+                      } else {
+                        Frames.writeHeader(out, FrameType.VALUE, requestId, key.readableBytes());
+                      }
                       out.writeBytes(key);
                     }),
             () ->

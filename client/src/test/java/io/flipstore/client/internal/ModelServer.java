@@ -63,6 +63,10 @@ final class ModelServer {
 
   boolean blocksDatagrams;
   boolean isDraining;
+
+  /** Whether its datagrams state a lease, without which clients cache nothing. */
+  boolean statesLeases;
+
   TicketKeys ticketKeys;
 
   /** Whether no value fits in a datagram. */

@@ -15,6 +15,11 @@ public final class CacheEntry<L> extends TimerQueue.Entry {
   /** The lookup that was sent for this key, and that others may join. */
   public @Nullable L sentLookup;
 
+  public long sentNanos;
+
+  /** The joined lookups that were sent since the last answer, because it was late. */
+  public int repeatCount;
+
   public final List<L> joinedLookups = new ArrayList<>(0);
 
   /** The lookups that this entry has answered since one was last sent. */

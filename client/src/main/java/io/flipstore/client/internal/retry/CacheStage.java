@@ -10,6 +10,7 @@ import io.flipstore.protocol.wire.AnswerDetails;
 import io.flipstore.protocol.wire.Lane;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * version rule applies to them unchanged. Confined to one event loop.
  *
  * <p>A call whose only missing key is in flight for another call joins that lookup: it waits for
- * the cache entry to be filled. It takes over no failure, and is sent itself after a short time.
+ * the cache entry to be filled. It takes over no failure. While that lookup is late, one of the
+ * waiting calls is sent after each doubling of the wait: all of them together would overload every
+ * replica of a hot key.
  */
 final class CacheStage {
   private static final long MAX_JOIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_BACKOFF_SHIFT = 4;
 
   /** Each entry retains its scope, which includes the names of the selected fields. */
   private static final int MAX_SCOPE_LENGTH = 4096;
@@ -102,8 +106,9 @@ final class CacheStage {
     List<KeyLookup> lookups = List.copyOf(entry.joinedLookups);
     entry.joinedLookups.clear();
     entry.sentLookup = null;
+    entry.repeatCount = 0;
     for (KeyLookup lookup : lookups) {
-      if (lookup.isJoined && !lookup.isDone) {
+      if (lookup.joinedLookup != null && !lookup.isDone) {
         resumeLookup(lookup, nowNanos);
       }
     }
@@ -117,7 +122,15 @@ final class CacheStage {
   void expireTimers(long nowNanos) {
     for (KeyLookup lookup;
         (lookup = joinedLookups.pollExpired(MAX_JOIN_NANOS, nowNanos)) != null; ) {
-      resumeLookup(lookup, nowNanos);
+      CacheEntry<KeyLookup> entry = Objects.requireNonNull(lookup.cacheEntry);
+      if (!Objects.requireNonNull(lookup.joinedLookup).isDone
+          && nowNanos - entry.sentNanos < MAX_JOIN_NANOS << entry.repeatCount
+          && hasTimeToWait(lookup, nowNanos)) {
+        joinedLookups.startTimer(lookup, nowNanos);
+      } else {
+        entry.repeatCount = Math.min(MAX_BACKOFF_SHIFT, entry.repeatCount + 1);
+        resumeLookup(lookup, nowNanos);
+      }
     }
   }
 
@@ -156,17 +169,22 @@ final class CacheStage {
         || entry.sentLookup.lane != Lane.INTERACTIVE
         || !entry.isCacheable()
         || !doServersStateLeases
-        || lookup.request.getRemainingNanos(nowNanos) < 2 * MAX_JOIN_NANOS) {
+        || !hasTimeToWait(lookup, nowNanos)) {
       return false;
     }
-    lookup.isJoined = true;
+    lookup.joinedLookup = entry.sentLookup;
     entry.joinedLookups.add(lookup);
     joinedLookups.startTimer(lookup, nowNanos);
     return true;
   }
 
+  private static boolean hasTimeToWait(KeyLookup lookup, long nowNanos) {
+    return lookup.request.getRemainingNanos(nowNanos)
+        >= Math.max(2 * MAX_JOIN_NANOS, lookup.request.timeoutNanos / 2);
+  }
+
   private void resumeLookup(KeyLookup lookup, long nowNanos) {
-    lookup.isJoined = false;
+    lookup.joinedLookup = null;
     lookup.cancelTimer();
     if (!tryAnswerLookup(lookup, nowNanos)) {
       TableView table = dispatcher.findTableOrReroute(lookup, nowNanos);
@@ -181,6 +199,7 @@ final class CacheStage {
       CacheEntry<KeyLookup> entry = lookup.cacheEntry;
       if (entry != null) {
         entry.sentLookup = lookup;
+        entry.sentNanos = nowNanos;
         lookup.cachedCount = entry.hitCount;
         entry.hitCount = 0;
       }

@@ -27,8 +27,8 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   /** Null unless its key is hot. */
   @Nullable CacheEntry<KeyLookup> cacheEntry;
 
-  /** Whether it waits for another call's lookup to fill {@link #cacheEntry}. */
-  boolean isJoined;
+  /** The lookup of the same key whose answer it waits for, or null. */
+  @Nullable KeyLookup joinedLookup;
 
   Lane lane;
 

@@ -15,7 +15,8 @@
 - The canary check ignored zones that are not active. If the first flipped zone was then removed, its failing results were dropped (5 seeds). The check counts every flipped zone again.
 - A zone became active when it covered its own version, in the same commit in which another zone flipped past it (3 seeds). It must now cover every version that has flipped.
 
-**Measured.** Of the 5,000 seeds from 2,509,000, one fails (2,512,578): the cluster lost its only table, so a zone without disk space became active, and refused the final publish before the simulated operator had enlarged it.
+**Measured.** Of the 5,000 seeds from 2,509,000, one failed (2,512,578): the cluster lost its only table, so a zone without disk space became active, and refused the final publish in the same millisecond.
+The refusal is right, and the simulated operator now waits until the disks that it enlarges have been reported.
 Before the tail balancer was merged, the 10,000 seeds from 2,500,000 had one failure, which was an error of the checker. In `ZoneScenarioTest`, a swap beside a stalled or full new zone takes under 5 simulated seconds.
 `ZoneChangeTest` adds one zone and removes another on real processes under load, without a failed lookup.
 

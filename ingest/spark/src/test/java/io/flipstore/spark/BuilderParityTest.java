@@ -15,7 +15,10 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.objectstore.SuppressionEditor;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.SuppressionListId;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.nio.file.Files;
@@ -56,6 +59,14 @@ class BuilderParityTest {
     }
     cluster = new StandaloneCluster(directory);
     store = BlobStore.open(cluster.startProcesses());
+    SuppressionStore lists = new SuppressionStore(store, ParityCases.SUPPRESSED_TABLE);
+    SuppressionEditor.UploadedList list =
+        new SuppressionEditor(lists)
+            .uploadChange(
+                SuppressionListId.NONE,
+                keys -> keys.accept(ParityCases.SUPPRESSED_KEY.getBytes(UTF_8)),
+                false);
+    lists.writeCommitRecord(new SuppressionListId(1, list.keyCount(), list.digest()));
     String jobJar = directory.resolve("job.jar").toString();
     ToolProvider.findFirst("jar")
         .orElseThrow()

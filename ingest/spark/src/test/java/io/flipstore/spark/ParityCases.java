@@ -30,6 +30,11 @@ final class ParityCases {
   /** The expected outcome of a sample: whatever {@code flipstore build} does, or a refusal. */
   static final String SAMPLE = "sample";
 
+  /** Spark must give the files of an input that lacks this key. */
+  static final String SUPPRESSED_KEY = "b";
+
+  static final String SUPPRESSED_TABLE = "suppressed";
+
   /**
    * @param localInput what {@code flipstore build} reads, with the dialect {@code csv}
    * @param expectedError empty if both builders must give the same records
@@ -57,6 +62,13 @@ final class ParityCases {
   }
 
   private void addValidText() throws IOException {
+    addExpectation(
+        SUPPRESSED_TABLE,
+        "csv",
+        writeText("suppressed/a.csv", "key,value\na,1\n" + SUPPRESSED_KEY + ",2\n"),
+        Map.of(),
+        writeText("unsuppressed/a.csv", "key,value\na,1\n"),
+        CsvSettings.DEFAULTS);
     addText("late_batch", "csv", "", "a.csv", "key,value\na,1\n", "late/c.csv", "key,value\nc,3\n");
     addText("two_depths", "csv", "", "r=eu/a.csv", "key,value\na,1\n", "c.csv", "key,value\nc,3\n");
     addText(

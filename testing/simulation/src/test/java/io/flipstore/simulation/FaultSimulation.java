@@ -204,6 +204,9 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
           status ->
               status.versions().stream()
                   .noneMatch(version -> version.outcome() == SwapOutcome.PENDING));
+      if (hasZoneChanges) {
+        zoneOperator.waitForEnlargedDisks();
+      }
       VersionStatus version =
           cluster.waitForOutcome(table, cluster.startSwap(table, operator.createBuild()));
       if (version.outcome() != SwapOutcome.LIVE) {

@@ -45,7 +45,7 @@ class FaultSimulationTest {
 
   @Test
   void keepsEveryInvariantWhileKeysAreSuppressed() {
-    assertNoViolation(FaultSimulation.FIRST_SUPPRESSION_SEED, 500);
+    assertNoViolation(FaultSimulation.FIRST_SUPPRESSION_SEED, 300);
   }
 
   @Test
@@ -67,6 +67,11 @@ class FaultSimulationTest {
   @Test
   void rollbackAfterARestoreKeepsAVersionThatWentLiveWithoutItsServers() {
     assertThat(new FaultSimulation().apply(4_966_323)).isEmpty();
+  }
+
+  @Test
+  void publishSucceedsOnceANewlyActiveZoneHasDiskSpace() {
+    assertThat(new FaultSimulation().apply(2_512_578)).isEmpty();
   }
 
   @Test

@@ -61,6 +61,25 @@ final class ZoneOperator {
         .forEach(zone -> removeZone(zone.name()));
   }
 
+  /**
+   * A zone without disk space becomes active once no table is served. The leader rightly refuses
+   * publishes until {@link #enlargeActiveZones} has run and the servers have reported that.
+   */
+  void waitForEnlargedDisks() {
+    cluster.scheduler.runUntil(
+        () -> {
+          List<String> activeZones =
+              getZones(zone -> zone.state() == ZoneState.ACTIVE).stream()
+                  .map(ZoneStatus::name)
+                  .toList();
+          return cluster.getReconciler().getStatus().servers().stream()
+              .filter(server -> activeZones.contains(server.zone()) && server.resources() != null)
+              .noneMatch(server -> server.resources().diskFreeBytes() <= TINY_DISK_BYTES);
+        },
+        3_000,
+        500);
+  }
+
   /** Gives every server disk space, and removes the zones that have no running server. */
   void waitUntilAllZonesAreActive() {
     cluster.servers.forEach(server -> server.disk.capacityBytes = LARGE_DISK_BYTES);

@@ -91,6 +91,7 @@ interface VersionStatus {
   version: number;
   build_id: string;
   kind: string;
+  is_suppression: boolean;
   stage: "reserved" | "staging" | "active" | "retained" | "removed";
   outcome: "pending" | "live" | "rejected" | "rolled_back" | "superseded";
   phase?: string | null;

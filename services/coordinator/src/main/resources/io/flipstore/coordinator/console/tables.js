@@ -199,8 +199,10 @@ function createCoverageBadge(coverage, zones) {
       );
 }
 
-/** @param {VersionStatus} version */
-export function createVersionBadge({ version, outcome, stage, kind, replacement }) {
+/** @param {VersionStatus} status */
+export function createVersionBadge(status) {
+  const { version, outcome, stage, replacement } = status;
+  const kind = status.is_suppression ? "suppression" : status.kind;
   const state =
     replacement?.outcome ?? (outcome === "live" && stage !== "active" ? "replaced" : outcome);
   /** @type {Record<string, string>} */

@@ -12,6 +12,7 @@ import io.flipstore.promisecheck.history.Event.Publication;
 import io.flipstore.promisecheck.history.Event.Read;
 import io.flipstore.promisecheck.history.Event.Result;
 import io.flipstore.promisecheck.history.Event.Submission;
+import io.flipstore.promisecheck.history.Event.Suppression;
 import io.flipstore.promisecheck.history.History;
 import io.flipstore.promisecheck.history.IdentityGraph;
 import java.time.Duration;
@@ -39,6 +40,7 @@ public final class Checker {
   private final List<Publication> publications;
   private final List<Membership> memberships;
   private final List<Expectation> expectations;
+  private final List<Suppression> suppressions;
   private final List<Violation> violations = new ArrayList<>();
 
   private Checker(History history) {
@@ -50,6 +52,7 @@ public final class Checker {
     publications = history.getEvents(Publication.class);
     memberships = history.getEvents(Membership.class);
     expectations = history.getEvents(Expectation.class);
+    suppressions = history.getEvents(Suppression.class);
   }
 
   public static List<Violation> findViolations(History history, Duration swapDeadline) {
@@ -63,6 +66,7 @@ public final class Checker {
       checker.checkChain(read);
       checker.checkDeadline(read, swapDeadline);
       checker.checkResult(read);
+      checker.checkSuppressedKeys(read);
     }
     return checker.violations;
   }
@@ -81,7 +85,7 @@ public final class Checker {
             (answer.hasVersion() ? sharedCandidates : readCandidates)
                 .computeIfAbsent(
                     new TableVersion(answer.table(), answer.version()),
-                    version -> listCandidates(version, read));
+                    version -> addSuppressedContents(listCandidates(version, read), read));
         if (candidates.stream().anyMatch(answer::matchesContent)) {
           candidates.removeIf(content -> !answer.matchesContent(content));
         } else {
@@ -108,6 +112,38 @@ public final class Checker {
         .map(Submission::content)
         .filter(content -> content.table().equals(version.table()))
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** A version has any one of the lists that were requested before its first read. */
+  private List<Content> addSuppressedContents(List<Content> contents, Read firstRead) {
+    List<Content> candidates = new ArrayList<>(contents);
+    for (Suppression suppression : suppressions) {
+      contents.stream()
+          .filter(content ->
+              content.table().equals(suppression.table())
+                  && suppression.timeNanos() <= firstRead.endNanos())
+          .forEach(content -> candidates.add(content.withSuppressedKeys(suppression.keyCount())));
+    }
+    return candidates;
+  }
+
+  /** A key is absent from the end of a wait until the start of a command that unsuppresses it. */
+  private void checkSuppressedKeys(Read read) {
+    for (Answer answer : read.answers()) {
+      int keyCount = 0;
+      for (Suppression suppression : suppressions) {
+        if (suppression.table().equals(answer.table())
+            && suppression.timeNanos() <= read.endNanos()) {
+          keyCount =
+              suppression.isConfirmed() && suppression.timeNanos() < read.startNanos()
+                  ? suppression.keyCount()
+                  : Math.min(keyCount, suppression.keyCount());
+        }
+      }
+      if (keyCount > 0 && answer.value() != null && Content.getIndex(answer.key()) < keyCount) {
+        addViolation(Rule.SUPPRESSED_KEY_ABSENT, read, "expected an absent key, got " + answer);
+      }
+    }
   }
 
   private void checkVersionNumbers() {

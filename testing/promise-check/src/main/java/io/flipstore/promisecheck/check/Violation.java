@@ -13,6 +13,7 @@ public record Violation(Rule rule, String description) {
     P3_DEADLINE,
     P4_AVAILABILITY,
     P4_FAST_FAILURE,
+    SUPPRESSED_KEY_ABSENT,
     EVERY_CALLER_ANSWERED
   }
 }

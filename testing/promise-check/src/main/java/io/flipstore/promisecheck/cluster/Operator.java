@@ -10,10 +10,12 @@ import io.flipstore.promisecheck.history.Content;
 import io.flipstore.promisecheck.history.Event.Membership;
 import io.flipstore.promisecheck.history.Event.Publication;
 import io.flipstore.promisecheck.history.Event.Submission;
+import io.flipstore.promisecheck.history.Event.Suppression;
 import io.flipstore.promisecheck.history.History;
 import io.flipstore.promisecheck.history.IdentityGraph;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs {@code flipstore} commands, and records what they publish. */
@@ -135,6 +138,24 @@ public final class Operator {
   /** Runs a {@code rollback} whose version must hold {@code expected}. */
   public void rollBackTo(Content expected, String... options) {
     recordCommand(expected, appendOptions(List.of("rollback", expected.table()), options))
+        .expectSuccess();
+  }
+
+  /** Runs {@code suppress} on the first {@code keyCount} keys. The command may fail. */
+  public Command trySuppress(String table, int keyCount, String... options) {
+    history.addEvent(new Suppression(table, keyCount, false, History.getTimeNanos()));
+    Command command =
+        startCommand(appendOptions(createKeyArguments("suppress", table, keyCount), options));
+    if (command.isSuccessful() && List.of(options).contains("--wait")) {
+      history.addEvent(new Suppression(table, keyCount, true, History.getTimeNanos()));
+    }
+    return command;
+  }
+
+  /** Unsuppresses the first {@code keyCount} keys, which must be all that are suppressed. */
+  public void unsuppressKeys(String table, int keyCount) {
+    history.addEvent(new Suppression(table, 0, false, History.getTimeNanos()));
+    startCommand(appendOptions(createKeyArguments("unsuppress", table, keyCount), "--wait"))
         .expectSuccess();
   }
 
@@ -255,6 +276,16 @@ public final class Operator {
             .anyMatch(
                 option -> option.startsWith("--partitions") || option.equals(INHERITED_LAYOUT));
     return hasPartitionCount ? arguments : appendOptions(arguments, DEFAULT_PARTITIONS);
+  }
+
+  private List<String> createKeyArguments(String command, String table, int keyCount) {
+    Path file = cluster.getDirectory().resolve("keys-" + keyCount + ".txt");
+    try {
+      Files.write(file, IntStream.range(0, keyCount).mapToObj(Content::getKey).toList());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return List.of(command, table, "--keys-file=" + file);
   }
 
   private static JsonNode getResult(Command command) {

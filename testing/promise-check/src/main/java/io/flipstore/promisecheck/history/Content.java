@@ -16,14 +16,20 @@ import org.jspecify.annotations.Nullable;
  * @param presentPercent share of the queried keys that have a row
  * @param changedPercent share of the rows that each generation changes, adds or removes
  * @param rowCount number of rows, at least {@link #QUERIED_KEY_COUNT}
+ * @param suppressedKeyCount number of keys, from the first on, that are absent whatever their rows
  */
 public record Content(
-    String table, int generation, int presentPercent, int changedPercent, int rowCount) {
+    String table,
+    int generation,
+    int presentPercent,
+    int changedPercent,
+    int rowCount,
+    int suppressedKeyCount) {
   public static final int QUERIED_KEY_COUNT = 2000;
   public static final String TABLE = "cookies";
 
   /** The content that is live and under load when a scenario starts. */
-  public static final Content FIRST = new Content(TABLE, 1, 90, 100, QUERIED_KEY_COUNT);
+  public static final Content FIRST = new Content(TABLE, 1, 90, 100, QUERIED_KEY_COUNT, 0);
 
   public static final Content SECOND = FIRST.withGeneration(2);
   public static final Content THIRD = FIRST.withGeneration(3);
@@ -39,23 +45,30 @@ public record Content(
       Pattern.compile(Pattern.quote(KEY_PREFIX) + "\\d{1,9}");
 
   public Content withTable(String newTable) {
-    return new Content(newTable, generation, presentPercent, changedPercent, rowCount);
+    return new Content(
+        newTable, generation, presentPercent, changedPercent, rowCount, suppressedKeyCount);
   }
 
   public Content withGeneration(int newGeneration) {
-    return new Content(table, newGeneration, presentPercent, changedPercent, rowCount);
+    return new Content(
+        table, newGeneration, presentPercent, changedPercent, rowCount, suppressedKeyCount);
   }
 
   public Content withPresentPercent(int percent) {
-    return new Content(table, generation, percent, changedPercent, rowCount);
+    return new Content(table, generation, percent, changedPercent, rowCount, suppressedKeyCount);
   }
 
   public Content withChangedPercent(int percent) {
-    return new Content(table, generation, presentPercent, percent, rowCount);
+    return new Content(table, generation, presentPercent, percent, rowCount, suppressedKeyCount);
   }
 
   public Content withRowCount(int count) {
-    return new Content(table, generation, presentPercent, changedPercent, count);
+    return new Content(
+        table, generation, presentPercent, changedPercent, count, suppressedKeyCount);
+  }
+
+  public Content withSuppressedKeys(int keyCount) {
+    return new Content(table, generation, presentPercent, changedPercent, rowCount, keyCount);
   }
 
   public static String getKey(int index) {
@@ -66,7 +79,7 @@ public record Content(
     return KEY_PATTERN.matcher(text).matches();
   }
 
-  static int getIndex(String key) {
+  public static int getIndex(String key) {
     return Integer.parseInt(key.substring(KEY_PREFIX.length()));
   }
 
@@ -74,7 +87,7 @@ public record Content(
   public @Nullable String getValue(String key) {
     int index = getIndex(key);
     SplittableRandom random = createRowRandom(index);
-    if (index >= rowCount || random.nextInt(100) >= presentPercent) {
+    if (index < suppressedKeyCount || index >= rowCount || random.nextInt(100) >= presentPercent) {
       return null;
     }
     if (IdentityGraph.TABLES.contains(table)) {
@@ -121,6 +134,10 @@ public record Content(
 
   @Override
   public String toString() {
-    return "generation " + generation + " of " + table;
+    return "generation "
+        + generation
+        + " of "
+        + table
+        + (suppressedKeyCount == 0 ? "" : " without its first " + suppressedKeyCount + " keys");
   }
 }

@@ -40,6 +40,13 @@ public sealed interface Event {
   record Publication(Content content, long version, long startNanos, long endNanos)
       implements Event {}
 
+  /**
+   * The start of a command after which the table's first {@code keyCount} keys are suppressed, or
+   * with {@code isConfirmed} the successful end of its wait.
+   */
+  record Suppression(String table, int keyCount, boolean isConfirmed, long timeNanos)
+      implements Event {}
+
   /** From {@code timeNanos} on, {@code tables} share the version numbers of {@code dataset}. */
   record Membership(String dataset, List<String> tables, long timeNanos) implements Event {}
 

@@ -32,6 +32,8 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           CanaryScenarios.class,
           HotKeyScenarios.class,
           PurgeScenarios.class,
+          SuppressionScenarios.class,
+          ZoneScenarios.class,
           OutageScenarios.class,
           QuorumScenarios.class,
           SecurityScenarios.class,

@@ -20,6 +20,7 @@ import io.flipstore.promisecheck.history.Event.Publication;
 import io.flipstore.promisecheck.history.Event.Read;
 import io.flipstore.promisecheck.history.Event.Result;
 import io.flipstore.promisecheck.history.Event.Submission;
+import io.flipstore.promisecheck.history.Event.Suppression;
 import io.flipstore.promisecheck.history.History;
 import io.flipstore.promisecheck.history.IdentityGraph;
 import java.time.Duration;
@@ -82,6 +83,27 @@ class CheckerTest {
     addRead("client", 200, new Answer(TABLE, EMPTY_VALUE_KEY, 1, ""));
     assertViolations();
     addRead("client", 200, new Answer(TABLE, EMPTY_VALUE_KEY, 1, null));
+    assertViolations(Rule.P1_PUBLISHED_CONTENT);
+  }
+
+  @Test
+  void detectsSuppressedKeyOnlyBetweenTheWaitAndAnUnsuppress() {
+    history.addEvent(new Suppression(TABLE, Content.QUERIED_KEY_COUNT, false, 200));
+    history.addEvent(new Suppression(TABLE, Content.QUERIED_KEY_COUNT, true, 300));
+    history.addEvent(new Suppression(TABLE, 0, false, 500));
+    addRead("early", 295, NEW_ANSWER);
+    addRead("client", 400, new Answer(TABLE, KEY, 3, null));
+    addRead("late", 495, NEW_ANSWER);
+    assertViolations();
+    addRead("stale", 400, NEW_ANSWER);
+    assertViolations(Rule.SUPPRESSED_KEY_ABSENT);
+  }
+
+  @Test
+  void detectsSuppressionWithinOneVersion() {
+    history.addEvent(new Suppression(TABLE, Content.QUERIED_KEY_COUNT, false, 150));
+    addRead("client", 200, NEW_ANSWER);
+    addRead("client", 300, new Answer(TABLE, KEY, 2, null));
     assertViolations(Rule.P1_PUBLISHED_CONTENT);
   }
 

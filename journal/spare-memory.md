@@ -37,3 +37,14 @@ run-scenario swap-zipf tls=true echo_steps= publish_through_api=true 'disk_serve
 |---|---|---|---|
 | 64 MiB (184389ca) | 0.95 / 29 / 146 | 94 / 807 / failures | 80,467 |
 | Spare memory | 0.29 / 0.48 / 0.88 | 0.32 / 0.58 / 1.41 | 0 |
+
+Each row is one run. So is each below, with `keys=10000000 small_table_keys=20000 absent_fraction=0.3 rate=140000 warm_up=15` (ac3abab5). The generator's thread was saturated in the last two.
+
+| Traffic | Steady p50 / p90 / p99 | Swap | Failed in 10 steady seconds |
+|---|---|---|---|
+| 30% to a table of 20,000 rows, 99% of them absent; 64 MiB | 57 / 483 / failures | | 113,283 (8%) |
+| Even; spare memory | 0.28 / 0.50 / 1.32 | | 0 |
+| 30% to that table; spare memory | 0.28 / 0.50 / 1.82 | 0.32 / 0.64 / 2.32 | 0, and none in the swap |
+
+**A p99 within 1.25 times that of even traffic is not shown**: it was 1.38 times, with equal p50 and p90. The tables fitted in memory in these runs. Filters, the growth of the record cache,
+a container's limit and the release under pressure are covered only by tests.

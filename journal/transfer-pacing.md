@@ -234,3 +234,18 @@ No lookup failed. **1.4 GB/s is missed.** 80% of fio's rate with one 1 MiB write
 In an earlier alternating series, the pacer of release 0.1.0 staged 80, 159 and 159 MB/s, against 555, 935 and 990.
 
 Alternating with `dcd56fe` on a noisy host, `84bc45e` staged full files at 280 and 538 MB/s (one run timed out) against 886, 457 and 1,259. The noise hides any difference.
+
+## A swap of 20 GB (ac3abab5)
+
+One four-core server of a quiet AMD EPYC virtual machine answered 25,000 uncached lookups/s over TLS, in one run of each case. No lookup failed. Latencies are p99, in ms.
+
+`run-scenario swap tls=true echo_steps= publish_through_api=true keys=400000000 generations=2 preloaded_generations=1 builders_per_host=2 'steps=wait:30 swap'`
+
+| Case | Steady; swap | Worst window: steady; swap |
+|---|---|---|
+| 20.3 GB in 208 s, a first swap, windows of 10 s | 1.09; 1.14 | 1.51; 1.94 |
+| Two swaps of 1.5 GB, windows of 2 s, after 5ecda2ef | 1.02; 1.25 | 1.98; 3.15 |
+| Two patched swaps of 2.5 GB, the same | 1.24; 1.57 | 2.83; 4.02 |
+
+**Over the whole long swap, 0.05 ms is added. Its worst window, the first, misses 0.2 ms** with 0.43, and so do short and patched swaps. The steady windows themselves differ by 0.6 ms.
+The transfer threads used about 3 CPU-seconds per GB.

@@ -133,3 +133,55 @@ For ten rows, `time flipstore build` gives 1.1-2.3 s, and `time flipstore push -
 
 Each first radix run was the machine's first large build. In the other pairs the radix sort led by 3 to 13%, and the medians are
 equal. That is not clearly better, and it needed 16 bytes per record instead of 8, so the library replaced it.
+
+## Against DuckDB
+
+The goal is twice the rate at which DuckDB 1.5.1 sorts the same rows into zstd Parquet, and its rate for wide rows. **Both are missed.** The inputs are six files each: 30 million cookies with an identifier,
+and 6 million rows of 20 columns. Three alternating runs used three cores of a 32-core Intel Xeon whose load average was 40 to 58. Times include the JVM's start and the upload, but not the blob service's CPU time.
+
+| Input | Seconds: DuckDB | 0.4.0 | Now | CPU-seconds: DuckDB | 0.4.0 | Now | Median rate against DuckDB; per CPU-second |
+|---|---|---|---|---|---|---|---|
+| Narrow CSV | 26.8, 21.8, 25.2 | 17.7, 16.5, 17.2 | 17.2, 14.3, 20.3 | 77, 62, 72 | 43, 40, 42 | 39, 33, 42 | 1.5; 1.8 |
+| Narrow Parquet | 24.9, 21.4, 28.0 | 22.4, 19.8, 20.3 | 19.5, 18.9, 17.6 | 67, 62, 80 | 48, 48, 49 | 47, 44, 42 | 1.3; 1.5 |
+| Wide Parquet | 11.5, 9.4, 10.2 | 32.2, 25.8, 27.9 | 26.0, 24.8, 27.0 | 33, 26, 29 | 76, 61, 67 | 67, 65, 71 | 0.39; 0.43 |
+
+Wide rows now cost what they did, but include the compression of format 2, which stores 61 bytes per row.
+
+### Where the time goes
+
+Percent of the samples of async-profiler, in one further run each. A C program that only hashes, sorts and copies narrow rows took 0.12 CPU-seconds per million on a faster machine; these builds take 1.3 to 1.5.
+
+| Step | Narrow CSV | Narrow Parquet | Wide Parquet | Narrow Parquet on Spark |
+|---|---|---|---|---|
+| Start, and Spark's driver | 6 | 6 | 5 | 12 |
+| JIT compiler | 16 | 18 | 18 | 25 |
+| Garbage collector | 0 | 7 | 3 | 5 |
+| Read and decode | 15 | 15 | 14 | 12 |
+| Encode rows | 3 | 2 | 10 | 2 |
+| Spark's shuffle | | | | 10 |
+| Distribute and spill | 13 | 14 | 10 | 7 |
+| Read back and sort | 13 | 10 | 7 | 5 |
+| Compress values | | | 20 | |
+| Pack, checksum and write files | 25 | 21 | 10 | 10 |
+| Upload | 5 | 4 | 2 | 3 |
+| Other | 4 | 4 | 2 | 9 |
+| CPU-seconds sampled | 41 | 46 | 69 | 124 |
+
+The cores were busy for 70 to 90% of a run, and no step of a narrow build exceeds a quarter. The start and the compiler are nearly fixed costs, so a larger table should gain up to a fifth.
+A wide row becomes JSON with its column names, is spilled and sorted at that size, and is only then compressed. Even without the fixed costs and the compression it takes 39 CPU-seconds against DuckDB's 29.
+Reaching DuckDB needs rows that are compressed column by column before the sort, and so a dictionary that is known before the input is read. That was not built.
+
+### What each change gained
+
+CPU-seconds for narrow Parquet, in two alternating runs on the same busy machine. The noise exceeds most of the gains.
+
+| Change | Result |
+|---|---|
+| Before | 50, 51 |
+| Transparent huge pages | 56, 50; for CSV 40 against 50, in one run |
+| And C2 kept off class loading, I/O and the S3 client | 41, 39. Under the profiler, the compiler's share fell only from 20 to 18% |
+| And `-Xmn256m` | 43, 40. Not kept |
+| 32 MB instead of 256 MB of read-ahead in Hardwood | 32, 40 against 39, 39. Not kept |
+| Word copies for short fields, no inspection of integers, no boxed booleans | Not timed alone. The share of `encodeJsonObject` in a wide build did not fall |
+
+`diff` and `export` ran with C1 alone, like the short commands. They now have the options of `build`; that gain was not measured.

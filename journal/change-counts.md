@@ -14,6 +14,9 @@ A build in which every value had become `[1]` passed the dry run and went live. 
 Only common and changed keys are counted; added and removed ones follow from the two record counts. If the partition counts differ, each
 partition seeks to its first hash in the base's file. Without the seek, spreading one partition over 64 would have read the base 32 times.
 
+Decoding the base is the cost. In a profile of a rebuild of 30 million unchanged narrow rows it took 18% of the CPU time, of which a fifth was a second unpacking of each key, since removed.
+Comparing stored bytes where both files have one encoding would avoid most of the rest, but is a second merge to keep right, and was not built.
+
 ## Limits
 A limit that passes when the counts are unknown is no limit, so these are refused: no base, an unreadable base file, a builder of 0.4.0, and counts against a build that is no longer live.
 Two cases need no counts against the live build. A build with the live content digest changes nothing, and a build made during a swap is judged against that swap's build, which has passed the limits itself.

@@ -26,6 +26,7 @@
 |---|---|
 | `suppress --wait` of one key, with all 10 processes of a cluster with TLS on those cores | 8.1, 7.8 and 6.4 s on a short list; 7.2, 5.9 and 4.9 s on 10 million keys. About 2 s of each start the command, and 1 s waits for client caches. |
 | 9,999,000 keys in one command | 63 s on that cluster. 23 s with one server, no version to serve, and the optimizing compiler in the command |
+| 40 requests of one key from 20 callers of the admin API, just after the start | 19 s, with one retry a second after status 503. The leader edits a list for one request at a time, so many keys belong in one request. |
 | One check, between two reads of the clock so that nothing overlaps it | 45 ns with one key; 380 to 490 ns with 10 million, most of it one miss in the 30 MB filter |
 | A server's CPU time per lookup at 15,000/s (`bench server-cpu --udp`, alternately) | 55, 53 and 50 µs without a list; 53, 53 and 47 µs with 10 million keys |
 | Rebuilding the filter of 10 million keys, for each change | 0.16 to 0.24 s |

@@ -32,6 +32,13 @@ import org.junit.jupiter.api.Test;
  * property, but fail on a new enum value and misread a property that was removed or changed.
  */
 class JsonCompatibilityTest {
+  /**
+   * A state has these values only from feature level 1 on, which no older coordinator reads. A
+   * status never has them: see {@code VersionKind#SUPPRESSION}.
+   */
+  private static final String GUARDED_ENUM_VALUE =
+      "(?<=\"join\"),\"suppression\"]|(?<=\"fully_staged\"),\"renumbered\"]";
+
   private static final List<Class<?>> EXCHANGED_RECORDS =
       List.of(
           ClusterState.class,
@@ -61,7 +68,10 @@ class JsonCompatibilityTest {
     List<String> previous = linesOf(getClass().getResource("/json-schema-0.2.0.txt"));
 
     assertThat(previous).isNotEmpty();
-    assertThat(EXCHANGED_RECORDS.stream().flatMap(type -> JsonSchema.describeRecord(type).stream()))
+    assertThat(
+            EXCHANGED_RECORDS.stream()
+                .flatMap(type -> JsonSchema.describeRecord(type).stream())
+                .map(line -> line.replaceFirst(GUARDED_ENUM_VALUE, "]")))
         .containsAll(previous);
   }
 }

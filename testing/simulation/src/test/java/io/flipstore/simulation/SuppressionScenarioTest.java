@@ -8,6 +8,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SuppressionStatus;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.reconciler.BuildDescription;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +34,9 @@ class SuppressionScenarioTest extends ScenarioFixture {
     assertThat(waitForSuppression(suppressKey())).isLessThan(3_000);
     assertThat(getNewestVersion().version()).isEqualTo(3);
     assertThat(getNewestVersion().suppressedKeyCount()).isEqualTo(3);
+    assertThat(getNewestVersion().isSuppression()).isTrue();
+    // Release 0.4.0 cannot read a status with another kind.
+    assertThat(getNewestVersion().kind()).isEqualTo(VersionKind.PUBLISH);
     assertThat(cluster.getDownloadedBytes()).isEqualTo(downloadedBytes);
   }
 

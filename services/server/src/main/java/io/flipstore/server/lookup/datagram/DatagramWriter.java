@@ -8,6 +8,7 @@ import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.server.lookup.socket.PacketSocket.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,8 @@ public final class DatagramWriter {
 
   public void discardReply() {
     session = null;
+    // No value may outlast its purge here.
+    Arrays.fill(frames.array(), 0, frames.writerIndex(), (byte) 0);
     frames.clear();
   }
 

@@ -72,12 +72,25 @@ public final class ReplyWriter {
 
   /** Returns the buffer to which the next frame is appended. */
   public ByteBuf getBuffer() {
+    return getBuffer(0);
+  }
+
+  /**
+   * Like {@link #getBuffer()}, for up to {@code frameBytes}. A buffer with earlier frames must not
+   * grow, because that would leave a copy of their values in the pool.
+   */
+  public ByteBuf getBuffer(int frameBytes) {
     if (pending != null && pending.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
       flush();
+    } else if (pending != null && pending.writableBytes() < frameBytes) {
+      writePending();
     }
     if (pending == null) {
       writeCount++;
-      pending = channel.alloc().directBuffer(expectedBytes);
+      pending =
+          channel
+              .alloc()
+              .directBuffer(Math.clamp(frameBytes, expectedBytes, 2 * FLUSH_THRESHOLD_BYTES));
     }
     return pending;
   }
@@ -110,7 +123,7 @@ public final class ReplyWriter {
     ByteBuf buffer = largeBufferBudget.allocateBuffer(channel.alloc(), capacity, disk);
     if (buffer != null) {
       readingBytesByDisk[disk.getIndex()] += capacity;
-      return buffer;
+      return new ErasingBuffer(buffer);
     }
     isAwaitingBudgetByDisk[disk.getIndex()] = true;
     channel
@@ -221,7 +234,7 @@ public final class ReplyWriter {
     pending = null;
     expectedBytes =
         Math.clamp(2L * frames.writerIndex(), MIN_BUFFER_BYTES, 2 * FLUSH_THRESHOLD_BYTES);
-    channel.write(frames, channel.voidPromise());
+    channel.write(new ErasingBuffer(frames), channel.voidPromise());
     return true;
   }
 }

@@ -81,12 +81,13 @@ final class ConnectionRequester extends Requester {
 
   @Override
   ByteBuf getBuffer(int frameBytes) {
-    return replies.getBuffer();
+    return replies.getBuffer(frameBytes);
   }
 
   @Override
   void writeFrames(ScratchBuffer frames) {
-    replies.getBuffer().writeBytes(frames.array(), 0, frames.writerIndex());
+    replies.getBuffer(frames.writerIndex()).writeBytes(frames.array(), 0, frames.writerIndex());
+    frames.eraseContent();
   }
 
   @Override
@@ -95,7 +96,9 @@ final class ConnectionRequester extends Requester {
     if (buffer == null || !ReplyWriter.isWrittenWithoutCopy(buffer)) {
       return false;
     }
-    replies.writePayload(buffer.retainedSlice(buffer.readerIndex() + offset, length));
+    // Not a slice, whose release would not erase the buffer.
+    int start = buffer.readerIndex() + offset;
+    replies.writePayload(buffer.setIndex(start, start + length).retain());
     return true;
   }
 

@@ -5,6 +5,7 @@ import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.server.lookup.datagram.ClientSession;
 import io.flipstore.server.lookup.datagram.DatagramWriter;
 import io.flipstore.server.lookup.disk.Disk;
+import io.flipstore.server.lookup.reply.ErasingBuffer;
 import io.flipstore.server.lookup.socket.PacketSocket.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -100,6 +101,7 @@ final class DatagramRequester extends Requester {
       getBuffer(frameBytes).writeBytes(frames.array(), index, frameBytes);
       index += frameBytes;
     }
+    frames.eraseContent();
   }
 
   @Override
@@ -121,7 +123,7 @@ final class DatagramRequester extends Requester {
   /** Only blocks that colliding hashes have overflowed need one, and only while they are read. */
   @Override
   ByteBuf allocateLargeBuffer(int capacity, Disk disk) {
-    return ByteBufAllocator.DEFAULT.directBuffer(capacity, capacity);
+    return new ErasingBuffer(ByteBufAllocator.DEFAULT.directBuffer(capacity, capacity));
   }
 
   @Override

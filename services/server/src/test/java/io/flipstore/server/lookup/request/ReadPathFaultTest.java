@@ -24,7 +24,9 @@ import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.routing.RoutingRelay;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,9 +38,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The read path of one event loop, with two disks whose reads the test completes. */
@@ -141,7 +146,7 @@ class ReadPathFaultTest {
               // The buffer takes the header of a reply, and cannot grow for its value.
               @Override
               protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-                return Unpooled.directBuffer(initialCapacity, initialCapacity);
+                return Unpooled.directBuffer(256, 256);
               }
 
               @Override
@@ -188,6 +193,65 @@ class ReadPathFaultTest {
 
     assertThat(ISO_8859_1.decode(slot).toString())
         .doesNotContain(new String(createValue(900), ISO_8859_1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {900, 9_000, 60_000})
+  void buffersReturnToTheirPoolWithoutValues(int valueBytes) throws IOException {
+    serveFile(writeFile(3, valueBytes), 0);
+    EmbeddedChannel channel = connectClient();
+    StringBuilder freedBytes = new StringBuilder();
+    channel.config().setAllocator(createRecordingAllocator(freedBytes));
+    sendLookups(channel, 3, Lane.INTERACTIVE, 1);
+    completeReads();
+    channel.runPendingTasks();
+
+    StringBuilder sentBytes = new StringBuilder();
+    for (ByteBuf reply; (reply = channel.readOutbound()) != null; reply.release()) {
+      sentBytes.append(reply.toString(ISO_8859_1));
+    }
+    String value = new String(createValue(valueBytes), ISO_8859_1);
+    assertThat(sentBytes.toString().split(Pattern.quote(value), -1)).hasSize(4);
+    assertThat(freedBytes.length()).isGreaterThan(3 * valueBytes);
+    assertThat(freedBytes.indexOf(value.substring(0, 100))).isEqualTo(-1);
+  }
+
+  /** Its direct buffers append their memory to {@code freedBytes} when they free or replace it. */
+  private static ByteBufAllocator createRecordingAllocator(StringBuilder freedBytes) {
+    return new AbstractByteBufAllocator(/* preferDirect= */ true) {
+      @Override
+      protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+        return new UnpooledDirectByteBuf(this, initialCapacity, maxCapacity) {
+          @Override
+          public ByteBuf capacity(int newCapacity) {
+            recordMemory();
+            return super.capacity(newCapacity);
+          }
+
+          @Override
+          protected void deallocate() {
+            recordMemory();
+            super.deallocate();
+          }
+
+          private void recordMemory() {
+            for (int index = 0; index < capacity(); index++) {
+              freedBytes.append((char) (_getByte(index) & 0xFF));
+            }
+          }
+        };
+      }
+
+      @Override
+      protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+        return Unpooled.buffer(initialCapacity, maxCapacity);
+      }
+
+      @Override
+      public boolean isDirectBufferPooled() {
+        return false;
+      }
+    };
   }
 
   private static byte[] createKey(int keyIndex) {

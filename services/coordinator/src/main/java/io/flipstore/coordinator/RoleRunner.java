@@ -287,6 +287,7 @@ final class RoleRunner implements RoleSource {
               new PublishService(loop, blobStore, deleter),
               new BucketPurger(loop, blobStore, bucket, deleter),
               new SuppressionService(loop, blobStore),
+              cleaner,
               recorder,
               swapLatency,
               new FleetTraffic(() -> System.nanoTime() / 1_000_000));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param events the most recent events, oldest first
  * @param bucketProblem why the leader cannot read the bucket
  * @param featureLevel the level that every coordinator and server must support
+ * @param cleanupProblem why the deletion of old builds from the bucket fails or waits
  */
 public record ClusterStatus(
     String clusterId,
@@ -25,7 +26,49 @@ public record ClusterStatus(
     List<PublishResult> waitingPublishes,
     List<ClusterEvent> events,
     @Nullable String bucketProblem,
-    int featureLevel) {
+    int featureLevel,
+    @Nullable String cleanupProblem) {
+  /** A status without a cleanup problem, which the reconciler does not know. */
+  public ClusterStatus(
+      String clusterId,
+      long revision,
+      boolean isRepairSuspended,
+      List<ZoneStatus> zones,
+      List<TableStatus> tables,
+      List<ServerStatus> servers,
+      List<PublishResult> waitingPublishes,
+      List<ClusterEvent> events,
+      @Nullable String bucketProblem,
+      int featureLevel) {
+    this(
+        clusterId,
+        revision,
+        isRepairSuspended,
+        zones,
+        tables,
+        servers,
+        waitingPublishes,
+        events,
+        bucketProblem,
+        featureLevel,
+        null);
+  }
+
+  public ClusterStatus withCleanupProblem(@Nullable String problem) {
+    return new ClusterStatus(
+        clusterId,
+        revision,
+        isRepairSuspended,
+        zones,
+        tables,
+        servers,
+        waitingPublishes,
+        events,
+        bucketProblem,
+        featureLevel,
+        problem);
+  }
+
   public ClusterStatus addWaitingPublishes(List<PublishResult> publishes) {
     return new ClusterStatus(
         clusterId,
@@ -37,6 +80,7 @@ public record ClusterStatus(
         Stream.concat(waitingPublishes.stream(), publishes.stream()).toList(),
         events,
         bucketProblem,
-        featureLevel);
+        featureLevel,
+        cleanupProblem);
   }
 }

@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.api;
 
+import io.flipstore.coordinator.bucket.BucketCleaner;
 import io.flipstore.coordinator.bucket.BucketPurger;
 import io.flipstore.coordinator.bucket.PublishService;
 import io.flipstore.coordinator.bucket.SuppressionService;
@@ -14,6 +15,7 @@ public record LeaderTerm(
     PublishService publishes,
     BucketPurger purger,
     SuppressionService suppressions,
+    BucketCleaner cleaner,
     TableRecorder recorder,
     SwapLatencyRecorder swapLatency,
     FleetTraffic traffic) {}

@@ -53,7 +53,8 @@ final class StatusRoutes {
             term ->
                 term.loop()
                     .callReconciler(Reconciler::getStatus)
-                    .addWaitingPublishes(term.publishes().getUncheckedPublishes()));
+                    .addWaitingPublishes(term.publishes().getUncheckedPublishes())
+                    .withCleanupProblem(term.cleaner().findProblem().orElse(null)));
     return StatusVisibility.filterStatus(status, StatusVisibility.getVisibleTables(principal));
   }
 

@@ -13,8 +13,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -41,8 +44,16 @@ public final class BucketCleaner {
   /** Bounds the listings in the heap. */
   private static final int MAX_CONCURRENT_SCANS = 8;
 
+  /** Differs from the name of every table, which names the step of its deletions. */
+  private static final String SCAN_STEP = "";
+
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final Set<String> busyTables = ConcurrentHashMap.newKeySet();
+
+  /** The error of each step whose last run failed. */
+  private final Map<String, String> errorsByStep = new ConcurrentSkipListMap<>();
+
+  private volatile boolean isScanning;
   private final LeaderLoop loop;
   private final BlobStore store;
   private final BuildDeleter deleter;
@@ -71,16 +82,36 @@ public final class BucketCleaner {
     while (!loop.isEnded()) {
       isMarkerWritten = isMarkerWritten || tryStep(this::writeMarker);
       if (System.nanoTime() - nextScanNanos >= 0) {
-        boolean isScanned = tryStep(() -> deleteUnpublishedBuilds(unpublishedRetention));
+        isScanning = true;
+        boolean isScanned =
+            tryReportedStep(SCAN_STEP, () -> deleteUnpublishedBuilds(unpublishedRetention));
+        isScanning = false;
         nextScanNanos = System.nanoTime() + (isScanned ? scanInterval : shortDelay).toNanos();
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
 
+  /** Returns why the deletion of builds fails or waits, for {@code status}. */
+  public Optional<String> findProblem() {
+    return errorsByStep.values().stream()
+        .findFirst()
+        .or(() ->
+            store
+                .findRetriedError()
+                .filter(_ -> isScanning || !busyTables.isEmpty())
+                .map(error -> "requests to the bucket are being retried after " + error));
+  }
+
   private void startDeletionsUntilTermEnds() {
     while (!loop.isEnded()) {
-      tryStep(() -> deleter.createDeletionSteps().forEach(this::startDeletion));
+      tryStep(() -> {
+        Map<String, BucketStep> stepsByTable = deleter.createDeletionSteps();
+        errorsByStep
+            .keySet()
+            .removeIf(name -> !name.equals(SCAN_STEP) && !stepsByTable.containsKey(name));
+        stepsByTable.forEach(this::startDeletion);
+      });
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
@@ -92,7 +123,7 @@ public final class BucketCleaner {
           .name("build-deletion")
           .start(() -> {
             try {
-              tryStep(step);
+              tryReportedStep(table, step);
             } finally {
               busyTables.remove(table);
             }
@@ -111,6 +142,18 @@ public final class BucketCleaner {
   private Instant writeMarker() throws IOException {
     witness.checkForLoss(loop.getCommittedState());
     return witness.writeMarker(loop.getCommittedZxid());
+  }
+
+  private boolean tryReportedStep(String name, BucketStep step) {
+    return tryStep(() -> {
+      try {
+        step.run();
+        errorsByStep.remove(name);
+      } catch (IOException | RuntimeException e) {
+        errorsByStep.put(name, Errors.describe(e));
+        throw e;
+      }
+    });
   }
 
   /** Runs {@code step}, and returns false after logging its failure. */

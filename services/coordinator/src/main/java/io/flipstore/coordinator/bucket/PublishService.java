@@ -54,7 +54,8 @@ public final class PublishService {
     this.loop = loop;
     this.store = store;
     claims = deleter.getClaims();
-    checker = new BuildChecker(store);
+    // An outage delays a publish, whose build may have taken hours.
+    checker = new BuildChecker(store.withLongRetries());
   }
 
   public Optional<PublishResult> findPublish(String table, String idempotencyKey) {
@@ -219,15 +220,18 @@ public final class PublishService {
 
   private CheckedBuilds checkBuilds(CheckKey key) throws IOException {
     long claimSequence = claims.getSequence();
+    Map<String, BuildDescription> descriptions;
     try {
       checkNoDeletionStarted(key.builds());
-      Map<String, BuildDescription> descriptions = checker.checkBuilds(key.builds());
+      descriptions = checker.checkBuilds(key.builds());
       checkNoIdRetired(key.builds());
-      return new CheckedBuilds(claimSequence, descriptions);
-    } finally {
-      // Also after a failed check, because the loss may be why the build is missing.
+    } catch (IOException | RuntimeException e) {
+      // The loss may be why the build is missing.
       BucketLossDetector.checkRecords(store, loop.getCommittedState());
+      throw e;
     }
+    BucketLossDetector.checkRecords(store.withLongRetries(), loop.getCommittedState());
+    return new CheckedBuilds(claimSequence, descriptions);
   }
 
   /** Rejects a build that looks complete, but that a delayed request may still delete. */
@@ -241,7 +245,7 @@ public final class PublishService {
 
   /** A restore, or a leader of a release up to 0.3.0, loses the state's record of a deletion. */
   private void checkNoIdRetired(Map<String, BuildId> builds) throws IOException {
-    BuildRepository repository = new BuildRepository(store);
+    BuildRepository repository = new BuildRepository(store.withLongRetries());
     for (Map.Entry<String, BuildId> build : builds.entrySet()) {
       if (repository.isRetired(build.getKey(), build.getValue())) {
         throw createDeletionError(build.getKey(), build.getValue());

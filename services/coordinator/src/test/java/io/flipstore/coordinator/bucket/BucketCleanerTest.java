@@ -267,6 +267,23 @@ class BucketCleanerTest {
   }
 
   @Test
+  void failedScanIsReportedUntilOneSucceeds() throws IOException {
+    store.failsMarkerReads = true;
+
+    try (RunningLoop term = new RunningLoop(createStateWithExpiredVersion(writeBuild(1)))) {
+      BucketCleaner termCleaner =
+          new BucketCleaner(term.loop, store, witness, new BuildDeleter(term.loop, store));
+      Thread.startVirtualThread(() -> termCleaner.runUntilTermEnds(Duration.ZERO, RETENTION));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertThat(termCleaner.findProblem()).contains("Status 500"));
+      store.failsMarkerReads = false;
+      await().atMost(Duration.ofMinutes(1)).until(() -> termCleaner.findProblem().isEmpty());
+    }
+  }
+
+  @Test
   void deletesPurgedBuildThatABackupHasReturned() throws IOException {
     try (RunningLoop term = new RunningLoop(createStateWithExpiredVersion(writeBuild(1)))) {
       BuildDeleter termDeleter = new BuildDeleter(term.loop, store);

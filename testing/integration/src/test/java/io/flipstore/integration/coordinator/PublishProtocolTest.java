@@ -2,7 +2,6 @@ package io.flipstore.integration.coordinator;
 
 import static io.flipstore.integration.coordinator.CoordinatorCluster.BLOB_SERVICE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.PublishRequest;
@@ -110,11 +109,15 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
 
     assertThat(driver.rollBackTables().getFirst().version()).isEqualTo(3);
     assertThat(waitForOutcome(3)).isEqualTo(SwapOutcome.LIVE);
-    assertThatThrownBy(() -> createWaiter().publish(request))
-        .isInstanceOfSatisfying(
-            AdminException.class,
-            error -> assertThat(error.getCode()).isEqualTo(AdminException.Code.BLOB_STORE_ERROR));
+    PublishResult waiting =
+        createWaiter()
+            .pollUntil(
+                () -> cluster.client.requestPublish(request),
+                result -> String.valueOf(result.reason()).contains("being retried"));
+    assertThat(waiting.state()).isEqualTo(PublishResult.State.WAITING);
     cluster.nodes.restartNode(BLOB_SERVICE);
+    assertThat(createWaiter().publish(request).version()).isEqualTo(4);
+    assertThat(waitForOutcome(4)).isEqualTo(SwapOutcome.LIVE);
   }
 
   @Test

@@ -47,7 +47,11 @@ final class StatusFormatter {
                 + repairNote
                 + (status.bucketProblem() == null
                     ? ""
-                    : "\nWarning: the blob store is unavailable: " + status.bucketProblem()),
+                    : "\nWarning: the blob store is unavailable: " + status.bucketProblem())
+                + (status.cleanupProblem() == null
+                    ? ""
+                    : "\nWarning: the cleanup of the bucket is delayed: "
+                        + status.cleanupProblem()),
             formatCoordinators(coordinators),
             formatZones(status.zones()),
             formatSoftwareVersions(status.servers()),

@@ -90,7 +90,8 @@ class BuildCopierTest {
     copyBuild(base);
     source.delete(BucketLayout.getPatchKey(TABLE, next.buildId(), 0));
     flipBit(source, BucketLayout.getPatchKey(TABLE, next.buildId(), 1));
-    flipBit(target, getFileKey(base, 2));
+    // A single flipped bit may be in bytes that the patch replaces.
+    target.put(getFileKey(base, 2), new byte[(int) base.partitions().get(2).sizeBytes()]);
 
     assertThat(copyBuild(next).patchedCount()).isOne();
     assertThat(readVerifiedCopy(next).partitions())

@@ -10,17 +10,32 @@ import org.jspecify.annotations.Nullable;
 /** The value of one key, or its absence, in one version of a table. */
 public final class LookupResult {
   private final long version;
+  private final String buildId;
   private final byte @Nullable [] value;
 
-  /** Creates a result. A null {@code value} means that the key is absent. */
+  /** Creates a result whose build id is empty. */
   public LookupResult(long version, byte @Nullable [] value) {
+    this(version, "", value);
+  }
+
+  /** Creates a result. A null {@code value} means that the key is absent. */
+  public LookupResult(long version, String buildId, byte @Nullable [] value) {
     this.version = version;
+    this.buildId = buildId;
     this.value = value;
   }
 
   /** Returns the table version that answered. */
   public long version() {
     return version;
+  }
+
+  /**
+   * Returns the id of the build that answered, as 16 hexadecimal digits. Unlike the version, it is
+   * the same in every cluster that has a copy of the build. {@link #equals} ignores it.
+   */
+  public String buildId() {
+    return buildId;
   }
 
   /** Returns whether the key exists. A key with an empty value is present. */

@@ -67,7 +67,7 @@ class EmbeddingTest {
     EmbeddedClient client = startReadyClient();
     Observer observer = new Observer();
     CompletableFuture<?> waiting =
-        client.getAllAsync(TABLE, List.of("a", "b"), 99, Duration.ofHours(24), observer);
+        client.getAllAsync(TABLE, List.of("a", "b"), 2, Duration.ofHours(24), observer);
 
     waitUntil(() -> observer.isAwaitingRouting);
     assertThat(client.getMetrics().pendingLookupCount()).isZero();

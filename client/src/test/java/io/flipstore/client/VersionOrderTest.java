@@ -68,6 +68,33 @@ class VersionOrderTest {
   }
 
   @Test
+  void resultNamesTheBuildOfItsVersion() {
+    cluster.publishVersions(2, Map.of("a", 1L, "b", 2L));
+    FlipstoreClient client = cluster.connectClient();
+    assertThat(client.get(TABLE, "key").buildId()).isEqualTo("0000000000000001");
+    assertThat(client.getAll(TABLE, List.of("a", "b"), 2))
+        .extracting(LookupResult::buildId)
+        .containsExactly("0000000000000002", "0000000000000002");
+  }
+
+  @Test
+  void tokenOfAnotherClusterFailsBeforeItsTimeout() {
+    FlipstoreClient client = cluster.connectClient(builder -> builder.timeout(Duration.ofHours(1)));
+    CompletableFuture<LookupResult> future = client.getAsync(TABLE, "key", 3);
+    waitUntil(future::isDone);
+    assertThatThrownBy(future::join)
+        .hasCauseInstanceOf(VersionUnavailableException.class)
+        .hasMessageContainingAll("highest version is 1", "another cluster");
+  }
+
+  @Test
+  void tokenThatOnlyAnotherZoneKnowsIsAccepted() {
+    FlipstoreClient client = cluster.connectClient();
+    cluster.servers.get(2).publishRouting(cluster.createRouting(3, Map.of("a", 1L, "b", 3L)));
+    assertThat(client.get(TABLE, "key", 3).version()).isEqualTo(3);
+  }
+
+  @Test
   void waitsForRoutingThatActivatesTokenVersion() {
     FlipstoreClient client = cluster.connectClient();
     CompletableFuture<LookupResult> future = client.getAsync(TABLE, "key", 2);

@@ -566,6 +566,9 @@ final class IoWorker implements ConnectionListener {
       hasExtraSources = true; // Until the next maintenance, which a short timeout may not reach.
       subscription.addExtraSources(System.nanoTime());
     }
+    if (dispatcher.hasForeignToken() && subscription.isRoutingCurrent()) {
+      dispatcher.failForeignTokens();
+    }
     pool.flushOutput(System.nanoTime());
     long nowNanos = System.nanoTime();
     long delayNanos = dispatcher.getNanosToNextTimer(nowNanos);

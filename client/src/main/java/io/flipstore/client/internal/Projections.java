@@ -25,7 +25,9 @@ public final class Projections {
             .map(result ->
                 result.isPresent()
                     ? new LookupResult(
-                        result.version(), selection.projectValue(result.value().clone()))
+                        result.version(),
+                        result.buildId(),
+                        selection.projectValue(result.value().clone()))
                     : result)
             .toList());
   }

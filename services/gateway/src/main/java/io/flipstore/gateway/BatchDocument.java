@@ -29,6 +29,7 @@ final class BatchDocument {
   private static final int PIECE_BYTES = 12 << 10;
 
   final long version;
+  final String buildId;
   private final String table;
   private final String labelName;
   private final List<String> keys;
@@ -54,6 +55,7 @@ final class BatchDocument {
     this.keys = keys;
     this.results = results;
     version = results.getFirst().version();
+    buildId = results.getFirst().buildId();
     for (int index = 0; index < results.size(); index++) {
       byte[] value = results.get(index).valueOrNull();
       base64Indexes.set(index, value != null && !encoding.keepsAsText(value));

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates the gateway's HTTP responses. */
 final class HttpResponses {
   private static final AsciiString VERSION = AsciiString.cached("Flipstore-Version");
+  private static final AsciiString BUILD_ID = AsciiString.cached("Flipstore-Build-Id");
   private static final byte[] EMPTY_BODY = {};
 
   // No header contains text from a request.
@@ -66,7 +67,10 @@ final class HttpResponses {
                 ? HttpHeaderValues.APPLICATION_JSON
                 : HttpHeaderValues.APPLICATION_OCTET_STREAM,
             result.isPresent() ? result.value() : EMPTY_BODY);
-    response.headers().add(VERSION, Long.toString(result.version()));
+    response
+        .headers()
+        .add(VERSION, Long.toString(result.version()))
+        .add(BUILD_ID, result.buildId());
     return response;
   }
 
@@ -74,7 +78,8 @@ final class HttpResponses {
   static HttpResponse createBatchResponse(BatchDocument document) {
     HttpHeaders headers =
         createHeaders(HttpHeaderValues.APPLICATION_JSON, document.getByteCount())
-            .add(VERSION, Long.toString(document.version));
+            .add(VERSION, Long.toString(document.version))
+            .add(BUILD_ID, document.buildId);
     ByteBuf body = document.findOnlyChunk();
     return body == null
         ? new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers)

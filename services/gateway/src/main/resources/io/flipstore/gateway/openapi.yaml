@@ -42,6 +42,8 @@ paths:
           headers:
             Flipstore-Version:
               $ref: "#/components/headers/version"
+            Flipstore-Build-Id:
+              $ref: "#/components/headers/buildId"
           content:
             application/octet-stream:
               schema:
@@ -58,6 +60,8 @@ paths:
           headers:
             Flipstore-Version:
               $ref: "#/components/headers/version"
+            Flipstore-Build-Id:
+              $ref: "#/components/headers/buildId"
         default:
           $ref: "#/components/responses/error"
   /v1/tables/{table}/batch:
@@ -83,6 +87,8 @@ paths:
           headers:
             Flipstore-Version:
               $ref: "#/components/headers/version"
+            Flipstore-Build-Id:
+              $ref: "#/components/headers/buildId"
           content:
             application/json:
               schema:
@@ -169,6 +175,11 @@ components:
         format: int64
         minimum: 0
   headers:
+    buildId:
+      description: The build that answered, whose id is the same in every cluster that has a copy.
+      required: true
+      schema:
+        type: string
     version:
       description: The table version that answered.
       required: true

@@ -29,7 +29,7 @@ class HttpTest {
     gateway.startListeners(null, null, false);
     assertThat(sendRequest("GET /v1/tables/t/keys/" + encodedKey + "?min_version=4", ""))
         .startsWith("HTTP/1.1 200")
-        .contains("Flipstore-Version: 4\r\n")
+        .contains("Flipstore-Version: 4\r\n", "Flipstore-Build-Id: 00000000000000ab\r\n")
         .endsWith("\r\n\r\n" + expectedKey);
   }
 

@@ -38,7 +38,9 @@ final class ScriptedClient implements EmbeddedClient {
               .map(byte[].class::cast)
               .map(key ->
                   new LookupResult(
-                      version, new String(key, ISO_8859_1).equals("absent") ? null : key))
+                      version,
+                      "00000000000000ab",
+                      new String(key, ISO_8859_1).equals("absent") ? null : key))
               .toList());
     }
   }

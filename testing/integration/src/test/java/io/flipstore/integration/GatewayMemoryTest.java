@@ -158,7 +158,7 @@ class GatewayMemoryTest {
                 ISO_8859_1
                     .decode(LARGE_BATCH.request().duplicate())
                     .toString()
-                    .replace("/batch", "/batch?min_version=9&timeout=1h"),
+                    .replace("/batch", "/batch?min_version=2&timeout=1h"),
                 0)));
     return mix;
   }

@@ -1,5 +1,6 @@
 package io.flipstore.integration;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.flipstore.integration.support.Commands.runFlipstore;
 import static io.flipstore.integration.support.Commands.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -224,10 +225,12 @@ class LocalClusterTest {
   }
 
   private static void assertUsersAreServed() throws Exception {
-    assertThat(
+    ObjectNode answer = (ObjectNode)
             runFlipstore("get", "users", "@ada", "x", "--json", "--config", configFile)
                 .assertSuccess()
-                .parseJson())
+                .parseJson();
+    assertThat(answer.remove("build_id").asText()).matches("[0-9a-f]{16}");
+    assertThat(answer)
         .isEqualTo(
             Json.MAPPER.readTree(
                 """

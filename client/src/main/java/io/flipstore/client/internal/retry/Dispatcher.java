@@ -67,6 +67,9 @@ public final class Dispatcher implements Router {
   private final Map<String, ValueLengths> valueLengthsByTable = new HashMap<>();
   private final Set<Request<?>> requestsAwaitingRouting = new LinkedHashSet<>();
 
+  /** Whether one of {@link #requestsAwaitingRouting} may have a token of another cluster. */
+  private boolean hasForeignToken;
+
   public Dispatcher(
       ConnectionPool pool,
       RoutingState state,
@@ -110,6 +113,23 @@ public final class Dispatcher implements Router {
   /** Returns whether a request needs newer routing than the client has. */
   public boolean isAwaitingRouting() {
     return !requestsAwaitingRouting.isEmpty();
+  }
+
+  public boolean hasForeignToken() {
+    return hasForeignToken;
+  }
+
+  /**
+   * Fails the requests with a token of another cluster. The routing must be known to be current.
+   */
+  public void failForeignTokens() {
+    hasForeignToken = false;
+    for (Request<?> request : List.copyOf(requestsAwaitingRouting)) {
+      TableView table = routing.findTable(request.table);
+      if (table != null && table.isForeignToken(request.minVersion)) {
+        failRequest(request, Failures.createForeignToken(request, table.getHighestVersion()));
+      }
+    }
   }
 
   public void startRequest(Request<?> request, long nowNanos) {
@@ -246,7 +266,7 @@ public final class Dispatcher implements Router {
       cancelRequest(request);
       return;
     }
-    request.results[lookup.keyIndex] = new LookupResult(lookup.version, value);
+    request.results[lookup.keyIndex] = new LookupResult(lookup.version, request.buildId, value);
     if (--request.unansweredCount > 0) {
       return;
     }
@@ -379,6 +399,7 @@ public final class Dispatcher implements Router {
     VersionRouting version = table.selectVersion(request.minVersion);
     if (version == null) {
       // The activation may have happened already and be on its way to this client.
+      hasForeignToken |= table.isForeignToken(request.minVersion);
       awaitRouting(request);
     } else {
       startLookups(request, table, version, nowNanos);
@@ -418,6 +439,7 @@ public final class Dispatcher implements Router {
     }
     request.lookups = lookups;
     request.versionRule = table.versionRule;
+    request.buildId = table.getBuildIdText(version);
     request.unansweredCount = lookups.length;
     request.valueBytes = 0;
     cache.startLookups(request, table, nowNanos);
@@ -474,7 +496,7 @@ public final class Dispatcher implements Router {
     }
     TableView table = routing.findTable(request.table);
     return table != null && table.selectDeliverableVersion(request.minVersion) == null
-        ? Failures.createNoVersion(request, table.versionRule.getFloor())
+        ? Failures.createNoVersion(request, table.versionRule.getFloor(), table.getHighestVersion())
         : Failures.createTimeout(request);
   }
 }

@@ -54,7 +54,21 @@ public final class Failures {
     return new BatchTooLargeException("The values of the batch exceed " + maxBytes + " bytes");
   }
 
-  static FlipstoreException createNoVersion(Request<?> request, long floor) {
+  static FlipstoreException createForeignToken(Request<?> request, long highestVersion) {
+    return new VersionUnavailableException(
+        "Table '"
+            + request.table
+            + "' has no activated version at or above the requested minimum version "
+            + request.minVersion
+            + ": its highest version is "
+            + highestVersion
+            + ", so the version token may be from another cluster. Each cluster numbers its own versions");
+  }
+
+  static FlipstoreException createNoVersion(Request<?> request, long floor, long highestVersion) {
+    if (request.minVersion > Math.max(floor, highestVersion)) {
+      return createForeignToken(request, highestVersion);
+    }
     String subject = "Table '" + request.table + "' has no activated version";
     if (request.minVersion == 0 && floor == 0) {
       return new UnknownTableException(subject + " yet");

@@ -45,6 +45,9 @@ public final class Request<T> extends TimerQueue.Entry {
   /** The rule of the table; null until the first lookups start. */
   @Nullable VersionRule versionRule;
 
+  /** The build of the version that its lookups ask for. */
+  String buildId = "";
+
   /** That of the table; null until the first lookups start. */
   @Nullable ValueLengths valueLengths;
 

@@ -150,6 +150,13 @@ public final class RoutingSubscription {
         .forEach(source -> sendSubscribe(source.endpoint, nowNanos));
   }
 
+  /** Returns whether no source has newer routing, and one is in contact with the coordinators. */
+  public boolean isRoutingCurrent() {
+    return decodingPushCount == 0
+        && sources.stream().allMatch(source -> source.hasReplied && !source.isAhead)
+        && sources.stream().anyMatch(source -> source.isFresh);
+  }
+
   boolean haveAllSourcesReplied() {
     return sources.stream().allMatch(source -> source.hasReplied);
   }

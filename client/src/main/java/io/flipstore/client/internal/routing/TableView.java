@@ -22,6 +22,7 @@ public final class TableView {
   private long hashSeed;
   private @Nullable BuildId buildId;
   private long qualifiedBuildId;
+  private String buildIdText = "";
 
   TableView(TableRouting routing, VersionRule versionRule, @Nullable String zone) {
     this.routing = routing;
@@ -54,11 +55,38 @@ public final class TableView {
   }
 
   public long getQualifiedBuildId(VersionRouting version) {
+    cacheBuildId(version);
+    return qualifiedBuildId;
+  }
+
+  public String getBuildIdText(VersionRouting version) {
+    cacheBuildId(version);
+    return buildIdText;
+  }
+
+  /** Returns the highest published version, activated or not, or 0. */
+  public long getHighestVersion() {
+    return routing.versions().stream()
+        .filter(VersionRouting::isPublished)
+        .mapToLong(VersionRouting::version)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns whether no answer of this cluster can have given {@code token}, if the routing is
+   * current. The next number is exempt, because a rollback issues and activates it in one step.
+   */
+  public boolean isForeignToken(long token) {
+    return token > getHighestVersion() + 1;
+  }
+
+  private void cacheBuildId(VersionRouting version) {
     if (!version.buildId().equals(buildId)) {
       buildId = version.buildId();
       qualifiedBuildId = buildId.getQualifiedId(routing.name());
+      buildIdText = buildId.toString();
     }
-    return qualifiedBuildId;
   }
 
   /**

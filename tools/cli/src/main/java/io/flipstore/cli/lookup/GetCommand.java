@@ -1,5 +1,6 @@
 package io.flipstore.cli.lookup;
 
+import io.flipstore.client.LookupResult;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
@@ -77,8 +78,10 @@ final class GetCommand implements Callable<Integer> {
       description = "Also print the servers that were asked, and where the time went.")
   private boolean isExplained;
 
+  private record VersionDocument(String table, long version, String buildId, List<KeyResult> results) {}
+
   private record ExplainedDocument(
-      @JsonUnwrapped ResultDocument result, Explainer.Document explanation) {}
+      @JsonUnwrapped VersionDocument result, Explainer.Document explanation) {}
 
   private record BuildDocument(String table, BuildId buildId, List<KeyResult> results) {}
 
@@ -94,7 +97,7 @@ final class GetCommand implements Callable<Integer> {
     ClientSettings settings = loadSettings();
     Explainer explainer = new Explainer();
     try (EmbeddedClient client = EmbeddedClient.connect(settings)) {
-      ResultDocument document = lookUpKeys(client, settings.timeout(), explainer);
+      VersionDocument document = lookUpKeys(client, settings.timeout(), explainer);
       printResults(
           explainer
               .findTrace()
@@ -180,11 +183,9 @@ final class GetCommand implements Callable<Integer> {
         zone);
   }
 
-  private ResultDocument lookUpKeys(EmbeddedClient client, Duration timeout, Explainer explainer) {
+  private VersionDocument lookUpKeys(EmbeddedClient client, Duration timeout, Explainer explainer) {
     try {
-      return ResultDocument.create(
-          table.getName(),
-          keys,
+      List<LookupResult> results =
           isExplained
               ? client
                   .getAllAsync(
@@ -194,8 +195,9 @@ final class GetCommand implements Callable<Integer> {
                       timeout,
                       explainer.createObserver())
                   .join()
-              : client.getAll(table.getName(), decodeKeys(), minVersion),
-          getEncoding());
+              : client.getAll(table.getName(), decodeKeys(), minVersion);
+      ResultDocument document = ResultDocument.create(table.getName(), keys, results, getEncoding());
+      return new VersionDocument(document.table(), document.version(), results.getFirst().buildId(), document.results());
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     } catch (CompletionException e) {

@@ -23,8 +23,8 @@ The SDK makes one attempt, and `S3Requests` calls it again, which takes the curr
 | The SDK's adaptive rate limit | It is one limit for a client, so one throttled endpoint or prefix would slow all. Not built |
 | **Five attempts; a minute while the store throttles; ten minutes where finished work is at stake** | Chosen. A 503 shows that the store is there |
 
-The files of a build, its input and the checksum requests of a publish have the long timeout. A publish still fails at once if the store is
-unreachable when its check begins, and can be repeated without a new build. A server's attempts end after its `progress_timeout`.
+The files of a build, its input and the check of a publish have the long timeout. At first, a publish [failed at once](bugs/publish-fails-in-short-outage.md) if the store was
+unreachable when its check began. A server's attempts end after its `progress_timeout`.
 A request that has failed for 2 s is logged, and a publish that is being checked names the error in `status`.
 
 With the reproductions, 5 s of 503 at the publish now delay it, credentials that expire in 20 s of 503 are replaced, and the broken reads cost neither
@@ -40,7 +40,8 @@ The manifest is still deleted alone and first. The blob service applies a batch 
 ## Measurements
 
 One coordinator, the mock of S3 on loopback, and all commands shared three cores of a busy machine. The files are tiny, so these runs count requests and not bytes.
-Nothing has run against Amazon S3.
+Nothing has run against Amazon S3. MinIO (2025-01-20) and SeaweedFS 4.18 each deleted 2,298 objects with `&`, `<` and `é` in their keys, beside a missing one, in three batches.
+With versioning, MinIO then deleted all 4,597 versions and delete markers.
 
 | Case | Result |
 |---|---|

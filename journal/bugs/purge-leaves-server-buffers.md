@@ -16,4 +16,4 @@
 
 **Why it is open.** A third of the values remained with all buffers cleared that this load uses and the server owns. The other copies are presumably in the JDK's cached socket buffers, in memory that Netty freed when a buffer grew, and in the C allocator's free lists, none of which has an interface for clearing. The collector also leaves old copies of the objects that it moves, and TLS adds its own buffers. A partial erasure would add work to every reply and support no promise, so it was not kept. A restart of the server discards all copies.
 
-**Test.** `ReadPathFaultTest.closingFileErasesItsRecordsFromReadSlots` is expected to fail.
+**Test.** None for these copies. Read slots and reply buffers have [since been zeroed](purged-records-in-read-slots.md).

@@ -174,7 +174,11 @@ class GatewayTest {
                 .strip())
         .isEqualTo(
             "{\"table\":\"people\",\"version\":1,\"build_id\":\""
-                + CLUSTER.runCommand("inspect", "people", "--version=1", "--json").parseJson().get("build_id").asText()
+                + CLUSTER
+                    .runCommand("inspect", "people", "--version=1", "--json")
+                    .parseJson()
+                    .get("build_id")
+                    .asText()
                 + "\",\"results\":[{\"key\":\"empty\",\"value\":\"\"},{\"key\":\"x\",\"value\":null}]}");
     assertThat(CLUSTER.runCommand("get", "people", KEY, "x").assertSuccess().stdout())
         .isEqualTo(KEY + "\tfirst\nx\t(absent)\n");

@@ -1,6 +1,5 @@
 package io.flipstore.integration;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.flipstore.integration.support.Commands.runFlipstore;
 import static io.flipstore.integration.support.Commands.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -225,7 +224,8 @@ class LocalClusterTest {
   }
 
   private static void assertUsersAreServed() throws Exception {
-    ObjectNode answer = (ObjectNode)
+    ObjectNode answer =
+        (ObjectNode)
             runFlipstore("get", "users", "@ada", "x", "--json", "--config", configFile)
                 .assertSuccess()
                 .parseJson();

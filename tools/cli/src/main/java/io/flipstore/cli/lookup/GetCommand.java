@@ -1,6 +1,5 @@
 package io.flipstore.cli.lookup;
 
-import io.flipstore.client.LookupResult;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
@@ -8,6 +7,7 @@ import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.TableParameter;
 import io.flipstore.cli.UsageException;
 import io.flipstore.client.FlipstoreException;
+import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.CallTrace;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
@@ -78,7 +78,8 @@ final class GetCommand implements Callable<Integer> {
       description = "Also print the servers that were asked, and where the time went.")
   private boolean isExplained;
 
-  private record VersionDocument(String table, long version, String buildId, List<KeyResult> results) {}
+  private record VersionDocument(
+      String table, long version, String buildId, List<KeyResult> results) {}
 
   private record ExplainedDocument(
       @JsonUnwrapped VersionDocument result, Explainer.Document explanation) {}
@@ -196,8 +197,10 @@ final class GetCommand implements Callable<Integer> {
                       explainer.createObserver())
                   .join()
               : client.getAll(table.getName(), decodeKeys(), minVersion);
-      ResultDocument document = ResultDocument.create(table.getName(), keys, results, getEncoding());
-      return new VersionDocument(document.table(), document.version(), results.getFirst().buildId(), document.results());
+      ResultDocument document =
+          ResultDocument.create(table.getName(), keys, results, getEncoding());
+      return new VersionDocument(
+          document.table(), document.version(), results.getFirst().buildId(), document.results());
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     } catch (CompletionException e) {

@@ -20,6 +20,8 @@
 - An automatic rollback got a list that no server had yet, while the bucket was down. Servers now load the newest list as soon as the routing names it.
 - The checker took the deadline of a renumbered version from its new number. It now follows the inherited one. It also exempts a flip of an unreachable zone for a suppression, as for a rollback.
 
+Of 3,000 further seeds from 2,310,000, one failed: the checker did not follow the last publish to its new number.
+
 **Measured** on three cores of a busy shared machine.
 
 | | Result |

@@ -209,6 +209,12 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
       }
       VersionStatus version =
           cluster.waitForOutcome(table, cluster.startSwap(table, operator.createBuild()));
+      while (version.outcome() == SwapOutcome.SUPERSEDED
+          && version.retryVersion() != null
+          && hasSuppressions) {
+        // A suppression that the faults had delayed has numbered it again.
+        version = cluster.waitForOutcome(table, version.retryVersion());
+      }
       if (version.outcome() != SwapOutcome.LIVE) {
         throw Invariant.LIVENESS.createViolation("a publish after the faults ended as " + version);
       }

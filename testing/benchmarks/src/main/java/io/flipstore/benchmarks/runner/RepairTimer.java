@@ -39,10 +39,16 @@ final class RepairTimer {
     if (step.action() == Step.Action.DRAIN) {
       client.drainServers(new DrainRequest(serverIds));
     } else if (step.action() == Step.Action.UNDRAIN) {
-      serverIds.forEach(client::undrainServer);
+      Tasks.mapConcurrently(
+          serverIds,
+          serverIds.size(),
+          serverId -> {
+            client.undrainServer(serverId);
+            return serverId;
+          });
     }
     long firstPendingMillis = 0;
-    long lastIncompleteMillis = startMillis;
+    long lastIncompleteMillis = System.currentTimeMillis();
     while (System.currentTimeMillis() - lastIncompleteMillis < SETTLING_MILLIS) {
       if (System.currentTimeMillis() - startMillis > step.seconds() * 1000L) {
         return "%s: incomplete after %d s. %s"

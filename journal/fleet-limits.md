@@ -32,3 +32,10 @@ The scenario `full-size-large-servers`: 2 billion keys, TLS and 2,000 clients on
 3. Do datagrams still win when the transports alternate three times on the same machines?
 4. Do a moving hot key and a small table of absent keys keep the p99 within 1.25 times that of even traffic, through a swap?
 5. How long does each repair take, against its bytes and the spare bandwidth?
+
+## Questions for the third cluster
+6. With half a core each, do 1,020 servers fail under 0.01% of the lookups through a swap and the faults? Does a client start in 1 s?
+7. How much of the cross-zone traffic do hedges explain, and what does a later hedge cost?
+
+## Question for the fourth
+8. Does Spark build 2 billion keys on separate machines when an executor is killed, and where does its time go?

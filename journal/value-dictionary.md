@@ -73,3 +73,5 @@ A million generated rows of each shape, pushed from CSV into 64 partitions. The 
 The column for format 1 is from earlier, larger builds, whose files had less padding for each record. With 8% of the rows changed, the patches had 8% of the bytes for the wide rows and 9% for the lists.
 
 A cluster that release 0.4.0 had created kept format 1 after the upgrade, and wrote format 2 after `finalize-upgrade`, also from Spark. The command of 0.4.0 could then still `get` and `push`, the latter in format 1, and its `verify` reported "too new".
+
+Jazzer ran for 90 s on files of both formats, 37,000 inputs, and found nothing; nor did the seeded cases.

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -25,9 +27,9 @@ final class KeysFile {
     BASE64
   }
 
-  private record Check(Pattern pattern, String problem) {
+  private record Check(Predicate<String> condition, String problem) {
     Check(String regex, String problem) {
-      this(Pattern.compile(regex), problem);
+      this(Pattern.compile(regex).asPredicate(), problem);
     }
   }
 
@@ -38,12 +40,14 @@ final class KeysFile {
               "has a tab, comma, semicolon or vertical bar, as a row of several columns does"),
           new Check("^[\\s\\p{Z}]|[\\s\\p{Z}]$", "starts or ends with a space"),
           new Check(
-              "[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}\ufffd]",
-              "has an invisible or a replacement character"),
+              "[\\p{Cc}\\p{Cf}\\p{Z}\ufffd&&[^ ]]", "has an invisible or a replacement character"),
           new Check("^[\"'\\p{Pi}\\[{=]", "starts with a quote, a bracket or an equals sign"),
           new Check(
               "^-?[0-9]+(\\.[0-9]+[eE]\\+?[0-9]+|[eE]\\+[0-9]+|\\.0+)$",
-              "is a number as a spreadsheet rewrites it"));
+              "is a number as a spreadsheet rewrites it"),
+          new Check(
+              line -> !Normalizer.isNormalized(line, Normalizer.Form.NFC),
+              "has decomposed accents"));
 
   /** Lines that no check can match, which spares most lines the checks. */
   private static final Pattern PLAIN_KEY = Pattern.compile("[\\w:/@-]+");
@@ -128,7 +132,7 @@ final class KeysFile {
   private byte[] encodeKey(String text) throws IOException {
     if (syntax == Syntax.TEXT && !PLAIN_KEY.matcher(text).matches()) {
       for (Check check : CHECKS) {
-        if (check.pattern().matcher(text).find()) {
+        if (check.condition().test(text)) {
           throw createError(
               check.problem()
                   + ". Each line must be one key and nothing else. If it is, pass --verbatim");

@@ -40,6 +40,8 @@ class KeysFileTest {
         "=\"secret\"",
         "secret,2027",
         "secret;",
+        "secret\u00a07",
+        "secrete\u0308",
         "secret\t1",
         "{\"id\":\"secret\"}",
         "secret\u001a",

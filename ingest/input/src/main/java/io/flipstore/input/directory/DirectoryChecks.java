@@ -113,7 +113,8 @@ public final class DirectoryChecks {
    */
   public void checkCommittedFiles(Set<String> selectedNames, Set<String> manifestNames)
       throws InputException {
-    if ((manifestNames.isEmpty() && !PartNumberChecks.hasAllCountedParts(selectedNames))
+    if ((manifestNames.isEmpty()
+            && !PartNumberChecks.hasAllCountedParts(selectedNames, getEntries(root)))
         || selectedNames.stream().anyMatch(TEMPORARY_NAME.asMatchPredicate())) {
       checkCommitted(root, selectedNames);
     }

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -105,9 +106,13 @@ final class PartNumberChecks {
     }
   }
 
-  /** Returns whether every name has a part count, and its series has that many {@code names}. */
-  static boolean hasAllCountedParts(Set<String> names) {
+  /**
+   * Returns whether every name has a part count, its series has that many {@code names}, and their
+   * times fit one run. A rerun that fails while it renames its parts leaves a whole series too.
+   */
+  static boolean hasAllCountedParts(Set<String> names, Map<String, Instant> timesByName) {
     Map<String, Integer> missingCountsByTemplate = new HashMap<>();
+    Map<String, NavigableSet<Instant>> timesByTemplate = new HashMap<>();
     for (String name : names) {
       Matcher match = PART_NUMBER_AND_COUNT.matcher(name);
       if (!match.find()) {
@@ -117,8 +122,13 @@ final class PartNumberChecks {
       int missingCount =
           missingCountsByTemplate.getOrDefault(template, Integer.parseInt(match.group(1)));
       missingCountsByTemplate.put(template, missingCount - 1);
+      timesByTemplate
+          .computeIfAbsent(template, unused -> new TreeSet<>())
+          .add(timesByName.getOrDefault(name, Instant.MIN));
     }
     return !names.isEmpty()
+        && timesByTemplate.values().stream()
+            .noneMatch(times -> times.first().plus(MAX_COPY_DELAY).isBefore(times.last()))
         && missingCountsByTemplate.values().stream().allMatch(count -> count == 0);
   }
 

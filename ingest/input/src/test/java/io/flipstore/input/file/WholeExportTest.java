@@ -114,11 +114,10 @@ class WholeExportTest {
 
   @Test
   void countedPartsOfTwoRunsDoNotExcuseUncommittedOutput() throws IOException {
-    createFiles(yesterday, "a/users-00000-of-00002", "a/users-00001-of-00002");
-    recordBuild("a");
+    createFiles(yesterday, "a/users-00000-of-00002");
     createFiles(today, "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
 
-    assertPrefixRefused("a/users-", "earlier export");
+    assertPrefixRefused("a/users-", "failed or is still running");
   }
 
   @Test

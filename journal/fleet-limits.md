@@ -33,6 +33,19 @@ The scenario `full-size-large-servers`: 2 billion keys, TLS and 2,000 clients on
 4. Do a moving hot key and a small table of absent keys keep the p99 within 1.25 times that of even traffic, through a swap?
 5. How long does each repair take, against its bytes and the spare bandwidth?
 
+The first two are answered in [where the time goes](where-the-time-goes.md). The repairs ran once, under 500,000 lookups/s, with a grace period of 10 s.
+Each limit is the bytes at the 6.5 GB/s that the bucket reached without load. Peers could add to that, so it is not a strict bound.
+
+| Change | Downloaded | Half; 90%; all, in s | Limit, in s | Failed | Typical p99, ms (24 before) |
+|---|---|---|---|---|---|
+| A zone replaced by 100 empty servers | 107 GB | 48; 55; 81, of which 14 until the first download | 16 | 13,202 (0.03%), mostly in that zone | 150 |
+| A third of a zone lost | 37 GB | 23; 25; 50 | 6, after the grace period | 2 | 20 |
+| Half of the fleet drained | 154 GB | 69; 130; not after 150 | 24 | 1 | 25 |
+
+- All three miss twice their limit. A drain has no deadline, so the pacer holds it near its lowest rate while server machines are 42% idle. That is the inferred cause; the pacers' shares were not recorded.
+- The replaced zone's failures came with timeouts that fired up to 6.8 s late, so client processes were saturated. The load had run for only 34 s, and their compilers still took 10% of the cores.
+- Doubling and the loss of one machine were not measured: a bug in the timer ended the first at once, and its downloads then ran into the second. The timer is fixed.
+
 ## Questions for the third cluster
 6. With half a core each, do 1,020 servers fail under 0.01% of the lookups through a swap and the faults? Does a client start in 1 s?
 7. How much of the cross-zone traffic do hedges explain, and what does a later hedge cost?

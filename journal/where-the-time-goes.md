@@ -283,3 +283,95 @@ The scenario `full-size`, one run, with an added step that cut one zone's server
 | A zone killed: none in other zones, under 0.01% in its own | 2.1 million, in all zones | 0; 0.39% | One client machine had over 1% failures, and timeouts fired up to 2.1 s late. The run above had 228 failures. Whether that machine had all of them, and why it stalled, is not known. |
 | A zone cut off | Not measured | None failed | |
 | At most 6 connections, and a start in 1 s | 680 and 3.9 s with 1,020 servers | 3 to 4.4 on average. 0.8 s in a shared JVM and 1.9 s in a new one; 2.8 and 2.4 s with 1,020 servers | All clients start together, on cold JVMs. |
+
+## a48bbd4c and the client of 0add0e03: callers send their own lookups, the client cache, and less compilation in servers
+
+The build was a48bbd4c with the four client commits up to 0add0e03, before they were rebased. The scenario is `full-size` with `generations=3`, a further table of 20,000 rows and 18 bucket machines.
+Steal time was 6 to 18%. **120 of 116 million lookups failed, all when their zone was killed, and none was wrong.** The echo ran while steal time was at its highest.
+
+| Period | Typical p50 / p90 / p99 | Worst host's p99 | Worst zone and window, p99 | One-client JVMs, typical | Failed | Wrong | Cross-zone | Requests per lookup | Packets per lookup | Connections per client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| echo, 15 s | 4.48 / 17.3 / 61.4 | 153 | 127 | 4.67 / 17.2 / 64.0 | 0 | 0 |  |  | 2.00 |  |
+| start, 30 s | 6.24 / 20.0 / 55.6 | 360 | 193 | 5.92 / 17.5 / 48.6 | 0 | 0 | 3.4% | 1.014 | 2.08 | 3.2 |
+| steady, 30 s | 4.29 / 10.9 / 25.7 | 143 | 92.2 | 4.32 / 10.8 / 25.9 | 0 | 0 | 3.4% | 1.010 | 2.04 | 3.0 |
+| swap, 100 s | 4.90 / 14.6 / 37.4 | 133 | 85.5 | 4.90 / 14.1 / 36.9 | 0 | 0 | 6.0% | 1.031 | 2.10 | 3.0 |
+| host-killed, 20 s | 3.73 / 9.22 / 45.8 | 170 | 111 | 3.89 / 8.96 / 29.2 | 0 | 0 | 3.2% | 1.004 | 2.06 | 3.0 |
+| host-paused, 20 s | 3.49 / 7.65 / 19.8 | 153 | 80.4 | 3.55 / 7.46 / 18.7 | 0 | 0 | 2.5% | 1.001 | 2.07 | 3.0 |
+| zone-killed, 30 s | 5.57 / 17.0 / 42.8 | 360 | 186 | 5.28 / 14.9 / 45.1 | 120 (0.0008%) | 0 | 34.1% | 1.064 | 2.17 | 3.0 |
+| recovery, 10 s | 4.54 / 11.6 / 30.5 | 276 | 142 | 4.61 / 11.3 / 31.6 | 0 | 0 | 9.7% | 1.083 | 2.23 | 3.4 |
+
+### The swap: 91 s, against a limit of 47
+| Seconds | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| From the publish until downloaded (300 servers) | 69 | 82 | 87 | 5 |
+| From the publish until live (21 tables) | 88 | 90 | 91 | 2 |
+| In the phase checks (21 tables) | 8 | 9 | 9 | 0 |
+| In the phase admission (21 tables) | 1 | 1 | 2 | 1 |
+| In the phase download (21 tables) | 74 | 76 | 79 | 3 |
+| In the phase canary (21 tables) | 3 | 3 | 3 | 0 |
+| In the phase flip (21 tables) | 1 | 1 | 2 | 1 |
+| In the phase drain (21 tables) | 1 | 1 | 1 | 0 |
+
+| % of the cores of 60 hosts: server | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Server loops | 8.0 | 20.2 | 21.5 | 19.4 | 21.2 | 20.8 | 20.0 | 21.9 | 18.9 |
+| JIT | 0.6 | 5.6 | 0.9 | 2.3 | 1.6 | 1.5 | 8.6 | 5.5 | 2.6 |
+| GC | 1.3 | 0.9 | 0.8 | 1.0 | 0.8 | 0.7 | 1.4 | 2.1 | 1.0 |
+| Transfers | 0.1 | 0.2 | 0.1 | 7.1 | 0.6 | 1.1 | 1.2 | 1.0 | 8.6 |
+| Warming | 0.4 | 0.3 | 0.3 | 1.0 | 0.3 | 0.4 | 0.4 | 0.5 | 0.9 |
+| Canary | 0.2 | 0.1 | 0.2 | 0.9 | 0.2 | 0.2 | 0.1 | 0.3 | 0.8 |
+| Rest of JVM | 1.6 | 3.4 | 2.3 | 4.2 | 3.5 | 3.3 | 10.8 | 4.7 | 4.3 |
+| Outside the JVMs | 23.1 | 19.7 | 24.8 | 28.9 | 26.4 | 27.1 | 22.7 | 26.1 | 29.6 |
+| Steal | 14.8 | 10.4 | 10.0 | 8.5 | 6.3 | 5.7 | 5.7 | 7.4 | 8.8 |
+| iowait | 0.0 | 0.0 | 0.0 | 0.8 | 0.0 | 0.1 | 0.1 | 0.0 | 0.9 |
+| Idle | 48.6 | 38.0 | 38.6 | 24.6 | 38.5 | 38.7 | 28.1 | 29.5 | 22.2 |
+| TCP connects/s | 0 | 23 | 0 | 95 | 10 | 17 | 38 | 5 | 116 |
+
+| % of the cores of 45 hosts: load | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client | 13.4 | 14.8 | 14.1 | 15.5 | 14.5 | 14.1 | 18.2 | 18.1 | 15.8 |
+| Generator | 7.7 | 11.7 | 13.4 | 13.1 | 13.4 | 13.5 | 12.1 | 12.4 | 13.0 |
+| JIT | 1.8 | 22.5 | 2.9 | 3.7 | 3.6 | 2.7 | 6.9 | 4.3 | 4.2 |
+| GC | 0.4 | 1.2 | 0.4 | 0.5 | 0.5 | 0.6 | 0.6 | 0.6 | 0.5 |
+| Rest of JVM | 0.1 | 0.8 | 0.1 | 0.1 | 0.3 | 0.1 | 0.6 | 0.2 | 0.1 |
+| Outside the JVMs | 22.8 | 22.3 | 27.4 | 28.3 | 28.9 | 29.7 | 28.5 | 29.1 | 28.2 |
+| Steal | 17.6 | 10.3 | 9.6 | 7.9 | 6.9 | 5.6 | 8.3 | 8.0 | 7.8 |
+| Idle | 35.3 | 15.5 | 31.7 | 29.8 | 31.4 | 33.4 | 24.4 | 26.8 | 29.2 |
+| TCP connects/s | 0 | 118 | 58 | 140 | 50 | 44 | 477 | 379 | 165 |
+
+The generator's row now includes the sending of lookups. **Why the last were last:** they were on machines with 19 to 27% idle time, and had been relieved of 20 to 50% of their bytes, so their pacers held them back.
+Compilers took 2.3% of the server cores in the swap, against 8.6% before, and 5.6% at the start, against 11.4%.
+
+### Datagrams and TCP, alternating
+The same machines and servers, with new clients for each run. The cells give the typical p99 in ms, and the failed lookups. The second pair had the client cache off.
+
+| Run | Start | Steady | Swap | Zone killed | Next 10 s | Cross-zone: steady; swap |
+|---|---|---|---|---|---|---|
+| Datagrams 1 | 55.6; 0 | 25.7; 0 | 37.4; 0 | 42.8; 120 | 30.5; 0 | 3.4%; 6.0% |
+| TCP 1 | 158; 555 | 49.2; 0 | 4522; 731,970 | 705; 22,941 | 348; 23,159 | 2.5%; 11.8% |
+| Datagrams 2 | 36.1; 0 | 16.6; 0 | 29.1; 1 | 68.1; 617 | 30.0; 0 | 0.9%; 2.1% |
+| TCP 2 | 158; 846 | 64.3; 12,188 | 83.5; 82,674 | 623; 136,914 | 467; 76,114 | 3.2%; 5.4% |
+| Datagrams 3 | 50.7; 1 | 25.2; 0 | 33.3; 25 | 72.7; 4,102 | 22.7; 0 | 5.1%; 3.5% |
+| TCP 3 | 223; 23,439 | 84.0; 99,100 | 75.3; 23,470 | 823; 104,577 | 651; 45,253 | 5.8%; 5.5% |
+
+**Datagrams win every period of every pair**: 120 to 4,129 failed lookups per run, against 296,000 to 779,000. In the third TCP run, clients made 36,000 connection attempts a second after the zone's loss,
+and 2,300 a second under steady load, where the mesh was still growing. TCP's clients also took 29% of their machines' cores beside the generator, since only a datagram can be sent by its caller.
+
+### Skew and restarts
+One run each, on the same cluster. Even traffic had a typical p99 of 17 to 26 ms, and 29 to 37 ms in the swap.
+
+| Traffic | Steady p99; failed | Swap p99; failed | Requests per lookup |
+|---|---|---|---|
+| Half on one key, which changes every 3 s | 11.7; 0 | 20.9; 677, from [one key change](bugs/hot-key-herd.md) | 0.52 |
+| 30% on a table of 20,000 rows, 99% absent | 21.4; 0 | 38.4; 42 | 1.02 |
+| A rolling restart of a zone, of which under half fitted in the 60 s | 26.1, against 25.2 before it; 1 | | 1.02 |
+
+### Against the goals
+| Goal | Three runs with datagrams | Obstacle |
+|---|---|---|
+| Steady p99 at most 1.5 times the echo's | 17 to 26 ms; the one echo had 61 | |
+| Under 1% cross-zone; under 2% in the swap | 0.9 to 5.1%; 2.1 to 6.0% | Hedges and ejections answer real stalls of shared machines. |
+| Swap p99 at most 1.25 times the steady one, with no failure | 1.32, 1.46 and 1.75 times; 0, 1 and 25 failed | Transfers take 7% of the cores and the tunnel 4% more, on machines that have 39% idle time. |
+| No failure with a machine killed or paused | None, in one run | |
+| A zone killed: under 0.01% fail in it, and none elsewhere | 0.002%, 0.012% and 0.08% of its lookups | [Recompilation on the slowest client machines](client-cpu.md#why-a-zones-loss-failed-lookups) |
+| All start, and p99 is normal after 10 s | 0, 0 and 1 failed. The first 30 s had twice the steady p99. | Compilers take 22% of the client machines' cores. |

@@ -88,6 +88,15 @@ class VersionOrderTest {
   }
 
   @Test
+  void tokenOfTheFirstVersionAfterARestoreWaitsForItsRouting() {
+    FlipstoreClient client = cluster.connectClient(builder -> builder.timeout(Duration.ofHours(1)));
+    CompletableFuture<LookupResult> valid = client.getAsync(TABLE, "key", 1002);
+    CompletableFuture<LookupResult> foreign = client.getAsync(TABLE, "key", 3);
+    waitUntil(foreign::isDone);
+    assertThat(valid).isNotDone();
+  }
+
+  @Test
   void tokenThatOnlyAnotherZoneKnowsIsAccepted() {
     FlipstoreClient client = cluster.connectClient();
     cluster.servers.get(2).publishRouting(cluster.createRouting(3, Map.of("a", 1L, "b", 3L)));

@@ -41,9 +41,18 @@ class LargeBatchFailoverTest {
   }
 
   @Test
-  @ExpectedToFail("With some seeds, up to five of 50 batches fail")
   void failsNoBatchWhileItsZoneIsMostlyStopped() {
-    for (long seed = SEED; seed < SEED + 12; seed++) {
+    assertNoFailureInMostlyStoppedZone(/* seedCount= */ 1);
+  }
+
+  @Test
+  @ExpectedToFail("With some seeds, up to five of 50 batches fail")
+  void failsNoBatchWhileItsZoneIsMostlyStoppedWithMoreSeeds() {
+    assertNoFailureInMostlyStoppedZone(/* seedCount= */ 12);
+  }
+
+  private void assertNoFailureInMostlyStoppedZone(int seedCount) {
+    for (long seed = SEED; seed < SEED + seedCount; seed++) {
       QueueingModel model =
           new QueueingModel(transport, 2, 50, 300, /* clientsPerZone= */ 20, seed);
       model.roundTripNanos = MILLISECOND;

@@ -36,6 +36,7 @@ final class CacheStage {
   private final LookupSender sender;
   private final LookupCounters counters;
   private final TimerQueue<KeyLookup> joinedLookups = new TimerQueue<>();
+  private final TimerQueue<KeyLookup> deferredHits = new TimerQueue<>();
 
   /** Servers of release 0.4.0 state no lease, so a lookup would wait for their answer in vain. */
   private boolean doServersStateLeases;
@@ -70,6 +71,11 @@ final class CacheStage {
       byte[] key = request.keys[lookup.keyIndex];
       lookup.cacheEntry =
           cache.recordLookup(caller.id(), scope, version, key, lookup.keyHash, nowNanos);
+      if (sender.isCallerThread && hasAnswer(lookup, nowNanos)) {
+        // A callback that makes the next call would recurse if the future were complete already.
+        deferredHits.startTimer(lookup, nowNanos);
+        return;
+      }
       if (!tryAnswerLookup(lookup, nowNanos)) {
         lookup.lookupIndex = missCount;
         lookups[missCount++] = lookup;
@@ -116,10 +122,15 @@ final class CacheStage {
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
   long getNanosToNextTimer(long nowNanos) {
-    return joinedLookups.getRemainingNanos(MAX_JOIN_NANOS, nowNanos);
+    return Math.min(
+        deferredHits.getRemainingNanos(0, nowNanos),
+        joinedLookups.getRemainingNanos(MAX_JOIN_NANOS, nowNanos));
   }
 
   void expireTimers(long nowNanos) {
+    for (KeyLookup lookup; (lookup = deferredHits.pollExpired(0, nowNanos)) != null; ) {
+      resumeLookup(lookup, nowNanos);
+    }
     for (KeyLookup lookup;
         (lookup = joinedLookups.pollExpired(MAX_JOIN_NANOS, nowNanos)) != null; ) {
       CacheEntry<KeyLookup> entry = Objects.requireNonNull(lookup.cacheEntry);
@@ -146,14 +157,17 @@ final class CacheStage {
     }
   }
 
-  private boolean tryAnswerLookup(KeyLookup lookup, long nowNanos) {
+  private static boolean hasAnswer(KeyLookup lookup, long nowNanos) {
     CacheEntry<KeyLookup> entry = lookup.cacheEntry;
     // The event loop may have read its clock before the call began.
-    if (entry == null
-        || !entry.hasAnswer(nowNanos)
-        || !entry.hasAnswer(lookup.request.startNanos)) {
+    return entry != null && entry.hasAnswer(nowNanos) && entry.hasAnswer(lookup.request.startNanos);
+  }
+
+  private boolean tryAnswerLookup(KeyLookup lookup, long nowNanos) {
+    if (!hasAnswer(lookup, nowNanos)) {
       return false;
     }
+    CacheEntry<KeyLookup> entry = Objects.requireNonNull(lookup.cacheEntry);
     entry.hitCount++;
     lookup.request.lastAnswer = null;
     counters.cacheHitCount.increment();

@@ -299,6 +299,7 @@ public final class Dispatcher implements Router {
             && error.code() == ErrorCode.UNKNOWN_VERSION
             && attempt.endpoint.recordRoutingLag(error.routingRevision(), nowNanos);
     if (error.code() == ErrorCode.PERMISSION_DENIED && !lookup.isDone) {
+      cache.removeAllAnswers();
       failRequest(lookup.request, Failures.createAccessDenied(lookup.request.table));
     } else if (error.code() == ErrorCode.RATE_LIMITED && !lookup.isDone) {
       failRequest(lookup.request, new RateLimitedException(error.message()));

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The routing of one table with its version rule and a cached hasher. Confined to one event loop.
  */
 public final class TableView {
+  private static final long MAX_FOREIGN_DISTANCE = 500;
+
   public final TableRouting routing;
   public final VersionRule versionRule;
   private final long activeVersion;
@@ -75,10 +77,12 @@ public final class TableView {
 
   /**
    * Returns whether no answer of this cluster can have given {@code token}, if the routing is
-   * current. The next number is exempt, because a rollback issues and activates it in one step.
+   * current. The next number is exempt, because a rollback issues and activates it in one step. So
+   * are far higher ones, because a restore skips 1,000 numbers.
    */
   public boolean isForeignToken(long token) {
-    return token > getHighestVersion() + 1;
+    long distance = token - getHighestVersion();
+    return distance > 1 && distance <= MAX_FOREIGN_DISTANCE;
   }
 
   private void cacheBuildId(VersionRouting version) {

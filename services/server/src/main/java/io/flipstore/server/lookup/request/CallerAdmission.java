@@ -39,6 +39,7 @@ final class CallerAdmission {
       LookupBatch batch,
       int index,
       String table,
+      boolean isSuppressed,
       OpenPartition partition,
       long arrivalNanos,
       long nowNanos) {
@@ -56,14 +57,18 @@ final class CallerAdmission {
               Frames.getLookupCallerId(frames, frameIndex), caller);
       cachedCount = Frames.getLookupCachedCount(frames, frameIndex);
     }
-    recorder.recordLookup(
-        caller,
-        table,
-        batch.hashes[index],
-        frames.array(),
-        frameIndex + Frames.LOOKUP_KEY_OFFSET,
-        batch.keyLengths[index],
-        cachedCount);
+    if (isSuppressed) {
+      recorder.countLookup(caller, table); // Its key must not be listed among the hot ones.
+    } else {
+      recorder.recordLookup(
+          caller,
+          table,
+          batch.hashes[index],
+          frames.array(),
+          frameIndex + Frames.LOOKUP_KEY_OFFSET,
+          batch.keyLengths[index],
+          cachedCount);
+    }
     if (!caller.tryAcquireKey(nowNanos)) {
       writeRateError(requester, Frames.getRequestId(frames, frameIndex), caller);
       return null;

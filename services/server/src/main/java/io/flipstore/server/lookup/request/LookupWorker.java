@@ -147,19 +147,28 @@ public final class LookupWorker implements ReadScheduler.Listener {
       writeError(requester, requestId, ErrorCode.PARTITION_NOT_HELD, entry);
       return;
     }
+    int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
+    int keyLength = batch.keyLengths[index];
+    boolean isSuppressed =
+        entry.served.suppressionList().containsKey(batch.frames.array(), keyOffset, keyLength);
     Caller caller =
         admission.admitLookup(
-            requester, batch, index, entry.served.table(), partition, arrivalNanos, nowNanos);
+            requester,
+            batch,
+            index,
+            entry.served.table(),
+            isSuppressed,
+            partition,
+            arrivalNanos,
+            nowNanos);
     if (caller == null) {
       return;
     }
-    int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
-    int keyLength = batch.keyLengths[index];
     FieldSelection fields = projector.findSelection(batch.frames, frameIndex, keyLength);
     boolean requestsDetails = Frames.requestsAnswerDetails(batch.frames, frameIndex);
     int valueOffset = cachedReplies.writerIndex() + AnswerHeaders.getHeaderBytes(requestsDetails);
     // Versions share the record cache, so the list comes before it.
-    if (entry.served.suppressionList().containsKey(batch.frames.array(), keyOffset, keyLength)) {
+    if (isSuppressed) {
       long details = AnswerHeaders.encodeDetails(entry, arrivalNanos, nowNanos, nowNanos);
       AnswerHeaders.writeHeader(
           cachedReplies, requestId, RecordCache.ABSENT, requestsDetails, details);

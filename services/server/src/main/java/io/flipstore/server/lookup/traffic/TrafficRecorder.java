@@ -20,7 +20,6 @@ public final class TrafficRecorder {
   }
 
   /** {@code cachedCount} is the calls for this key that the client answered from its cache. */
-  @SuppressWarnings("ReferenceEquality") // Another instance of an equal name only ends the run.
   public void recordLookup(
       Caller caller,
       String table,
@@ -29,12 +28,7 @@ public final class TrafficRecorder {
       int keyOffset,
       int keyLength,
       long cachedCount) {
-    if (caller != runCaller || table != runTable) {
-      flushCounts();
-      runCaller = caller;
-      runTable = table;
-    }
-    runLength++;
+    countLookup(caller, table);
     if (cachedCount > 0) {
       accounts.hotKeys.addSample(table, hash, key, keyOffset, keyLength, 1 + cachedCount, true);
     } else if (--lookupsUntilSample == 0) {
@@ -43,6 +37,17 @@ public final class TrafficRecorder {
       // A fixed distance could always miss a key of a periodic pattern.
       lookupsUntilSample = ThreadLocalRandom.current().nextInt(1, 2 * sampleWeight);
     }
+  }
+
+  /** Counts a lookup without its key. */
+  @SuppressWarnings("ReferenceEquality") // Another instance of an equal name only ends the run.
+  public void countLookup(Caller caller, String table) {
+    if (caller != runCaller || table != runTable) {
+      flushCounts();
+      runCaller = caller;
+      runTable = table;
+    }
+    runLength++;
   }
 
   /** The event loop calls it before it waits. */

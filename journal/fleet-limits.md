@@ -50,5 +50,9 @@ Each limit is the bytes at the 6.5 GB/s that the bucket reached without load. Pe
 6. With half a core each, do 1,020 servers fail under 0.01% of the lookups through a swap and the faults? Does a client start in 1 s?
 7. How much of the cross-zone traffic do hedges explain, and what does a later hedge cost?
 
+Both are answered in the last section of [where the time goes](where-the-time-goes.md).
+
 ## Question for the fourth
 8. Does Spark build 2 billion keys on separate machines when an executor is killed, and where does its time go?
+
+It does: [the table](spark.md#2-billion-keys-on-17-machines).

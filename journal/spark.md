@@ -45,6 +45,22 @@ and Spark's Parquet reader, which took twice the time of ours.
 
 `testing/benchmarks/spark-cluster` was rehearsed with three one-core workers on one machine. 20 million rows took 54 s, although an executor was killed while it wrote partitions, and had the expected content digest.
 
+## 2 billion keys on 17 machines
+
+`spark-cluster` at d9e69b23, one run: a master and 16 four-core workers, which also hold the bucket. The tasks generate the rows, so no input is read. An executor was killed while it wrote partitions.
+The build had the expected row count and content digest: 58.7 GB in 2,048 partitions, in **110 s**. Its tasks used about 3,200 CPU-seconds, so the limit for this code on 64 cores is 50 s.
+
+| Stage | Tasks; failed | Start, s | 50%; 90%; all done, s | Task seconds | CPU; GC; shuffle write; fetch wait; other, % | Last task |
+|---|---|---|---|---|---|---|
+| 0.0 ShuffleMapTask | 667; 0 | 8.8 | 28.2; 38.8; 41.7 | 1933 | 85; 5; 19; 0; 10 | 3.1 s, median 2.6 s |
+| 1.0 ResultTask | 1; 0 | 41.7 | 42.6; 42.6; 42.6 | 1 | 58; 0; 0; 22; 20 | 0.9 s, median 0.9 s |
+| 2.1 ShuffleMapTask | 37; 0 | 51.0 | 53.9; 54.4; 54.6 | 97 | 85; 5; 14; 0; 9 | 3.6 s, median 2.7 s |
+| 3.0 ResultTask | 103; 33 | 43.0 | 51.0; 52.1; 56.5 | 490 | 32; 1; 0; 2; 66 | 13.5 s, median 6.9 s |
+| 3.1 ResultTask | 959; 0 | 54.6 | 83.8; 104.7; 109.6 | 3361 | 38; 2; 0; 0; 59 | 3.3 s, median 3.3 s |
+
+The kill cost about 12 s, for stage 3.0 and the 37 repeated input tasks, and a sixteenth of the cores afterwards. The stage that writes partitions is half of the time, and its tasks computed for only 38% of theirs.
+The rest is probably the upload to blob services that share those cores; it was not profiled. There is no long tail: the last task of that stage took the median time.
+
 ## Text is read only by Flipstore's readers
 
 An option that Flipstore's readers lacked, such as `comment` or `inferSchema`, used to select Spark's parser. A dozen entries in `bugs/`

@@ -375,3 +375,70 @@ One run each, on the same cluster. Even traffic had a typical p99 of 17 to 26 ms
 | No failure with a machine killed or paused | None, in one run | |
 | A zone killed: under 0.01% fail in it, and none elsewhere | 0.002%, 0.012% and 0.08% of its lookups | [Recompilation on the slowest client machines](client-cpu.md#why-a-zones-loss-failed-lookups) |
 | All start, and p99 is normal after 10 s | 0, 0 and 1 failed. The first 30 s had twice the steady p99. | Compilers take 22% of the client machines' cores. |
+
+## e7d0450a: 1,020 servers with half a core each
+
+The scenario `full-size-1020-servers`, one run, with 60 eight-core machines for the servers and 9 for the bucket. Steal time was 10 to 23%.
+**945 of 105 million lookups failed (0.0009%; the goal is under 0.01%), and none was wrong.** The swap raised the typical p99 by 1.19 times.
+
+| Period | Typical p50 / p90 / p99 | Worst host's p99 | Worst zone and window, p99 | One-client JVMs, typical | Failed | Wrong | Cross-zone | Requests per lookup | Packets per lookup | Connections per client |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| echo, 15 s | 3.86 / 17.2 / 47.4 | 146 | 81.9 | 4.00 / 17.0 / 48.1 | 0 | 0 |  |  | 2.00 |  |
+| start, 40 s | 6.69 / 27.8 / 64.3 | 330 | 182 | 6.82 / 26.4 / 65.5 | 0 | 0 | 1.8% | 1.005 | 2.04 | 3.1 |
+| steady, 40 s | 5.02 / 18.9 / 47.4 | 139 | 83.5 | 5.15 / 18.2 / 45.6 | 0 | 0 | 2.9% | 1.010 | 2.04 | 3.0 |
+| swap, 50 s | 5.63 / 22.5 / 56.3 | 247 | 146 | 5.60 / 21.4 / 50.9 | 0 | 0 | 2.5% | 1.010 | 2.07 | 3.0 |
+| host-killed, 20 s | 3.97 / 17.0 / 140 | 840 | 416 | 3.86 / 13.8 / 81.9 | 93 (0.0009%) | 0 | 2.0% | 1.007 | 2.03 | 3.0 |
+| host-paused, 20 s | 4.22 / 14.5 / 34.3 | 210 | 108 | 4.00 / 13.7 / 33.3 | 2 (0.0000%) | 0 | 1.7% | 1.005 | 2.05 | 3.1 |
+| zone-killed, 40 s | 4.93 / 20.4 / 85.0 | 395 | 328 | 4.93 / 17.7 / 78.8 | 850 (0.0043%) | 0 | 34.4% | 1.041 | 2.08 | 3.2 |
+| recovery, 10 s | 5.73 / 19.8 / 50.2 | 487 | 170 | 5.57 / 18.8 / 52.2 | 0 | 0 | 14.4% | 1.039 | 2.12 | 3.5 |
+
+### The swap: 45 s, against a limit of about 17
+The limit is 66 GB at 3.9 GB/s, which scales the earlier bucket's 6.5 GB/s to nine machines. At this size the checks, the canary and the flip take as long as the download.
+
+| Seconds | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| From the publish until downloaded (1020 servers) | 29 | 34 | 37 | 2 |
+| From the publish until live (20 tables) | 41 | 42 | 43 | 1 |
+| In the phase checks (20 tables) | 8 | 8 | 8 | 0 |
+| In the phase admission (20 tables) | 2 | 2 | 2 | 0 |
+| In the phase download (20 tables) | 23 | 26 | 28 | 2 |
+| In the phase canary (20 tables) | 2 | 5 | 7 | 2 |
+| In the phase flip (20 tables) | 2 | 5 | 7 | 2 |
+| In the phase drain (20 tables) | 0 | 2 | 2 | 0 |
+
+| % of the cores of 60 hosts: server | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Server loops | 5.4 | 15.0 | 15.1 | 15.0 | 14.1 | 14.2 | 15.7 | 18.2 | 15.0 |
+| JIT | 1.0 | 6.3 | 1.2 | 5.5 | 1.5 | 2.2 | 8.1 | 10.9 | 6.4 |
+| GC | 2.0 | 1.6 | 1.7 | 2.0 | 2.0 | 2.0 | 2.2 | 2.2 | 2.1 |
+| Transfers | 0.2 | 0.2 | 0.2 | 5.5 | 0.3 | 2.0 | 1.0 | 0.7 | 7.8 |
+| Warming | 0.3 | 0.2 | 0.2 | 0.7 | 0.2 | 0.3 | 0.2 | 0.3 | 0.6 |
+| Canary | 0.3 | 0.3 | 0.3 | 1.6 | 0.3 | 0.3 | 0.2 | 0.4 | 0.7 |
+| Rest of JVM | 2.5 | 4.1 | 3.7 | 7.7 | 5.3 | 6.8 | 13.3 | 13.4 | 8.8 |
+| Outside the JVMs | 11.5 | 7.7 | 10.1 | 10.3 | 10.5 | 10.4 | 10.0 | 10.0 | 10.4 |
+| Steal | 22.6 | 21.0 | 22.5 | 17.4 | 17.2 | 15.5 | 11.8 | 12.2 | 17.2 |
+| iowait | 0.1 | 0.0 | 0.1 | 0.8 | 0.1 | 0.2 | 0.1 | 0.0 | 0.7 |
+| Idle | 53.5 | 42.8 | 44.3 | 32.6 | 48.0 | 45.6 | 36.8 | 31.1 | 29.1 |
+| TCP connects/s | 0 | 44 | 0 | 367 | 9 | 123 | 58 | 41 | 524 |
+
+| % of the cores of 45 hosts: load | echo | start | steady | swap | host-killed | host-paused | zone-killed | recovery | swap, up to the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client | 13.7 | 16.0 | 15.8 | 17.1 | 17.0 | 17.0 | 18.3 | 25.8 | 17.6 |
+| Generator | 7.7 | 12.2 | 13.6 | 13.1 | 13.3 | 13.8 | 12.9 | 11.9 | 12.7 |
+| JIT | 2.0 | 21.8 | 3.8 | 8.4 | 7.1 | 6.1 | 7.7 | 7.0 | 9.7 |
+| GC | 0.4 | 1.7 | 0.7 | 0.9 | 0.5 | 0.8 | 0.8 | 0.7 | 1.1 |
+| Rest of JVM | 0.1 | 0.9 | 0.1 | 0.4 | 0.5 | 0.3 | 0.5 | 0.3 | 0.5 |
+| Outside the JVMs | 20.0 | 18.2 | 21.2 | 21.4 | 22.6 | 22.8 | 23.6 | 24.4 | 21.1 |
+| Steal | 18.1 | 12.1 | 16.8 | 14.9 | 12.7 | 12.7 | 12.3 | 9.7 | 15.4 |
+| Idle | 37.3 | 16.3 | 27.6 | 22.7 | 25.8 | 26.1 | 23.4 | 19.8 | 20.6 |
+| TCP connects/s | 0 | 119 | 87 | 81 | 89 | 161 | 456 | 229 | 97 |
+
+**Why the last were last.** Three of the last six had 1.5 to 3 times the usual bytes. The others were on machines with 25 to 43% idle time.
+
+### What this says
+1. **The client machines are now the bottleneck**, with 16 to 28% idle time against the servers' 31 to 48%. Compilers take 22% of their cores at the start.
+2. **A change of any server's state is felt by all clients.** One killed machine tripled the typical p99, in all zones, and during the zone's return the clients used 26% of their cores in place of 16%.
+   Each client rebuilds its list of 1,020 endpoints for every such change, and discards compiled code at the first. That is read from the code, and was not profiled.
+3. **Hedges and ejections explain two thirds of the cross-zone traffic.** A second measurement with `min_hedge_delay=40ms` had 0.9% in place of 2.9%, and a typical p99 of 58 ms in place of 47. It also had the cache off and a shorter warm-up.
+   So on these machines the goal of 1% costs tail latency, and the default stays.
+4. **A client starts in 1.8 to 2.0 s**, alone in a new JVM on a nearly idle machine. It loads 4,500 classes: 0.3 s go to its YAML settings, 0.5 to the TLS context and Netty, 0.5 to the first handshake, and 0.6 to the routing and the warm-up. The goal of 1 s needs a class archive, which a library cannot impose.

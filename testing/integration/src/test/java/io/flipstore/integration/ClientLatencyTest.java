@@ -53,7 +53,7 @@ class ClientLatencyTest {
         client.get("counted", index < 70 ? "k" : "absent");
       }
       client.getAll("counted", List.of("k", "x", "y"));
-      assertThatThrownBy(() -> client.get("counted", new byte[1], 99, Duration.ofMillis(50)))
+      assertThatThrownBy(() -> client.get("counted", new byte[1], 2, Duration.ofMillis(50)))
           .isInstanceOf(FlipstoreException.class);
       assertThatThrownBy(() -> client.get("misspelled", "k"))
           .isInstanceOf(UnknownTableException.class);

@@ -24,7 +24,10 @@ The four depend on each other, so they were measured together.
 | Their typical p50 / p99, ms | 4.70 / 23.9 | 3.76 / 18.7 |
 | At 2 million/s: p99 with 44 clients per JVM; with one | 75; 50 | **106**; 45 |
 
-The last row is the cost: one generator thread then made 44,000 system calls a second. So a loop that gets over 5,000 calls a second sends them all itself, as does one that gets a burst.
+The last row is the cost: one generator thread then made 44,000 system calls a second. So a busy loop was made to send all lookups itself, above 5,000 calls a second.
+That was the wrong measure. On one quiet machine, one thread made 45,000 calls a second to 667 clients on many loops, none of them busy. The thread was saturated, and steady p99 was 1,012 to 1,933 ms in three runs, against 4.3 to 6.9 for 0.4.0.
+Callers now send only while the whole JVM makes under 10,000 calls a second, and never in a burst.
+On that quiet machine a lookup at 250/s cost 65 to 105 us in six samples, against 83 to 112 for 0.4.0 over TCP. **The goal of half is missed.** At 25,000/s both cost 29 to 31.
 Half of what remains is the kernel: the packet, and the wake-ups of the server and of the I/O thread. No Java method has over 2%.
 
 ## Why a zone's loss failed lookups

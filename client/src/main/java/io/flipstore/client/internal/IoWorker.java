@@ -60,7 +60,10 @@ final class IoWorker implements ConnectionListener {
   // Calls this close together, once or on average, share wake-ups and packets if the loop sends
   // them. See journal/client-cpu.md.
   private static final long BURST_GAP_NANOS = 20_000;
-  private static final long BUSY_GAP_NANOS = 200_000;
+  private static final long BUSY_GAP_NANOS = 100_000;
+
+  /** Covers all clients of the JVM, because one thread may call them all. */
+  private static final EventSpacing ALL_SUBMISSIONS = new EventSpacing(System.nanoTime());
 
   /** A routing source sends something at least four times in this time. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -341,9 +344,9 @@ final class IoWorker implements ConnectionListener {
     if (!(eventLoop instanceof RestartingEventLoop loop)) {
       return false;
     }
-    loop.submissions.recordEvent(request.startNanos);
+    ALL_SUBMISSIONS.recordEvent(request.startNanos);
     ReentrantLock lock = loop.stateLock;
-    if (loop.submissions.getMeanGapNanos() < BUSY_GAP_NANOS
+    if (ALL_SUBMISSIONS.getMeanGapNanos() < BUSY_GAP_NANOS
         || isDrainScheduled.get()
         || lock.isLocked()
         || !lock.tryLock()) {

@@ -1,6 +1,5 @@
 package io.flipstore.client.internal.transport;
 
-import io.flipstore.client.internal.support.EventSpacing;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -33,9 +32,6 @@ public final class RestartingEventLoop extends SingleThreadIoEventLoop {
    * state that is confined to the loop, and so saves a wake-up. It must not use a Netty channel.
    */
   public final ReentrantLock stateLock;
-
-  /** The calls of all clients on this loop. */
-  public final EventSpacing submissions = new EventSpacing(System.nanoTime());
 
   private RestartingEventLoop(
       IoEventLoopGroup group, Executor executor, IoHandlerFactory factory, ReentrantLock lock) {

@@ -77,3 +77,13 @@ The gateway instead adds 12 bytes to a lookup. The id is a prefix of the token's
 `top` ranks by the higher of the last minute's and the last 5 seconds' rate. By the minute alone, a cause that began 10 s ago would count for a sixth.
 On three servers at 2,000 lookups a second, the first row named a key that changes every 3 s after 1.3 s, a table with 30% of the traffic after 3.3 s, and a batch reader after 2.2 s.
 A client's cache hides a hot key from the servers, so the lookup that refreshes it carries the count of hits.
+
+## On a quiet machine
+1a512e70, one server with one loop and TLS on a 32-core EPYC machine, and no caches. Three runs had 10,000 interactive lookups/s from disk, and three had 20,000 from memory. Four readers of 500-key batches ran in alternate windows of 6 s.
+The server's capacity was not measured, so this may be well below its peak. No lookup failed.
+
+| Interactive p99, relative to the preceding window | Pairs within 1.25 times |
+|---|---|
+| Batch token, steady | 12 of 12 (0.71 to 1.13) |
+| Batch token, during swaps | 16 of 18. The others were 1.37 and 2.66, and after the latter p99 stayed high without the readers too. |
+| The same readers with an interactive token | 5 of 12 |

@@ -72,3 +72,17 @@ One more case of the model had passed by chance: batches of 2,000 keys failed fo
 | **A batch that may leave its zone may also open connections** | **3; 4** |
 
 The rest is capacity: such a batch occupies a whole replica group for 133 ms, and several arrive together.
+
+## One quiet machine
+`faults-sparse` with TLS, 2,001 clients and 135,000 lookups/s on 32 cores, alternating. The cells give p90 / p99 in ms of the worst zone and window. The first pair had up to 15% and 5% steal time.
+
+| Commit | Steady | Swap | Server killed | Failed | Swap's length, s |
+|---|---|---|---|---|---|
+| e95a4f1a | 48 / 532 | 219 / 737 | 104 / 334 | 5,083 | 22 |
+| e95a4f1a | 2.6 / 5.7 | 56 / 385 | 42 / 181 | 92 | 18 |
+| e95a4f1a | 2.9 / 6.3 | 88 / 426 | 28 / 164 | 3,782, nearly all in the warm-up | 18 |
+| 604fefa2 | 1.7 / 4.2 | 3.1 / 15 | 8.7 / 47 | 0 | 31 |
+| 604fefa2 | 1.6 / 3.5 | 2.2 / 19 | 5.7 / 34 | 0 | 27 |
+| 604fefa2 | 1.8 / 3.9 | 2.6 / 27 | 6.0 / 44 | 0 | 27 |
+
+Steady load now meets 2 / 5 ms. The swap, whose first window is still its worst, and the kill do not. These load processes make over 10,000 calls a second, so their callers send nothing: the gain is from the other changes.

@@ -37,3 +37,7 @@ So the check costs about 1% of a lookup at that rate, which is nine times a serv
 Loading the filter's words for a whole batch, as for the record cache, would hide part of that, and was not tried.
 
 **Left as it is.** Lists are downloaded without pacing. Admission does not check that servers have the memory for one. Builders of release 0.4.0 keep the rows, and its `get --build` shows them.
+
+## A failure of the promise check
+In one run of all 140 scenarios, `suppress-during-download` failed: `suppress --wait` exited with 1 and asked to be repeated, because the bucket had not recorded the new version. The scenario saturates the bucket's link at 3 Mbit/s.
+No answer was wrong. The message also starts with "No coordinator leader answered", which misleads. Neither is fixed.

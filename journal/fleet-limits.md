@@ -56,3 +56,6 @@ Both are answered in the last section of [where the time goes](where-the-time-go
 8. Does Spark build 2 billion keys on separate machines when an executor is killed, and where does its time go?
 
 It does: [the table](spark.md#2-billion-keys-on-17-machines).
+
+## Questions for the fifth
+9. Does a moving hot key still fail lookups on 300 servers, now that joined lookups back off? How long does `suppress --wait` take there, under load?

@@ -59,3 +59,8 @@ It does: [the table](spark.md#2-billion-keys-on-17-machines).
 
 ## Questions for the fifth
 9. Does a moving hot key still fail lookups on 300 servers, now that joined lookups back off? How long does `suppress --wait` take there, under load?
+
+One run of 6cdd7390, with 5 to 8% steal time, and half of 500,000 lookups/s on a key that changed every 3 s. **None of 79 million lookups failed.** The typical p99 was 15 ms in steady state and 13 ms in the swap of 79 s,
+with 0.9% and 1.9% across zones. One run does not prove the fix: the earlier one had a single such incident.
+
+`suppress --wait` took 6.8, 5.4 and 6.2 s for one key each, with the command's start. The checker found no wrong answer, but reported the three new versions as lacking a publish record, because the runner had not made them.

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.flipstore</groupId>
   <artifactId>flipstore-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Key lookup service for tables that are rebuilt in full and swapped under load</description>
   <licenses>

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Large values and very large batches, from one client with one server in each zone. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
+@ModelTest
 class BulkLookupTest {
   private final ClientTransport transport;
 

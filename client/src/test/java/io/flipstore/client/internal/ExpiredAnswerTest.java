@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A client whose servers answer after the timeout, which empties its retry budget. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
+@ModelTest
 class ExpiredAnswerTest {
   private final QueueingModel model;
 

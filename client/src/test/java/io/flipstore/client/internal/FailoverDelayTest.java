@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** On the model's clock, because a busy machine's real delays would justify further hedges. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
+@ModelTest
 class FailoverDelayTest {
   private final ClientTransport transport;
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Clients of zone a that send each of its 100 servers 2.5 lookups a second. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
+@ModelTest
 class GroupHealthTest {
   private static final int CLIENT_COUNT = 8;
   private static final int LOAD = 250 * CLIENT_COUNT;

@@ -9,6 +9,7 @@ import io.flipstore.protocol.Limits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+@ModelTest
 class HandshakeBacklogTest {
   private static final int SERVERS_PER_ZONE = 3;
   private static final int SERVER_COUNT = 3 * SERVERS_PER_ZONE;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
+@ModelTest
 class HotKeyStallTest {
   @Test
   void sendsFewLookupsOfAHotKeyWhileItsReplicasArePaused() {

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.embedding.ClientTransport;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -15,7 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Two cases of {@link OverloadTest}, with seeds that leave the batches little time. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
-@Execution(ExecutionMode.CONCURRENT)
+@ModelTest
 class LargeBatchFailoverTest {
   private final ClientTransport transport;
 

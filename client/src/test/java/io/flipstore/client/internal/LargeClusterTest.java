@@ -9,8 +9,6 @@ import io.flipstore.client.internal.QueueingModel.Result;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @MethodSource("listClientCountsAndSeeds")
-@Execution(ExecutionMode.CONCURRENT)
+@ModelTest
 class LargeClusterTest {
   private static final int SERVERS_PER_ZONE = 336;
   private static final int LOAD = 15_000;

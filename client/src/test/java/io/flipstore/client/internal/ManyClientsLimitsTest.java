@@ -10,8 +10,6 @@ import io.flipstore.client.internal.transport.ConnectionPool;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -19,7 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The strict limits for shared slowdowns and large clusters, of which the client misses some. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
-@Execution(ExecutionMode.CONCURRENT)
+@ModelTest
 class ManyClientsLimitsTest {
   private final ClientTransport transport;
 

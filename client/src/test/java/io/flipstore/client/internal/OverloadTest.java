@@ -10,8 +10,6 @@ import io.flipstore.client.internal.transport.ConnectionPool;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The client's load on saturated servers, and its failover, in a {@link QueueingModel}. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
-@Execution(ExecutionMode.CONCURRENT)
+@ModelTest
 class OverloadTest {
   private final ClientTransport transport;
 

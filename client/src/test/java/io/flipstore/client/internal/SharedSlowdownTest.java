@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A slowdown that all replicas share must cause neither extra traffic nor an outage. */
 @ParameterizedClass
 @MethodSource("listClientCountsAndSeeds")
-@Execution(ExecutionMode.CONCURRENT)
+@ModelTest
 class SharedSlowdownTest {
   private static final int LOAD = 15_000;
 

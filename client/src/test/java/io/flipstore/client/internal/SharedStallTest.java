@@ -22,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Lookups that start while the disks or processes of all servers are stalled. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
+@ModelTest
 class SharedStallTest {
   private final ClientTransport transport;
 

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Lookups during and after the silence of some or all servers, in a {@link QueueingModel}. */
 @ParameterizedClass
 @MethodSource("listClientCountsAndSeeds")
-@Execution(ExecutionMode.CONCURRENT)
+@ModelTest
 class SilentServerTest {
   private static final long SECOND = 1000 * MILLISECOND;
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A client with one lookup every two seconds, whose retry budget only time restores. */
 @ParameterizedClass
 @EnumSource(names = {"TCP", "UDP"})
+@ModelTest
 class SparseClientBudgetTest {
   private final QueueingModel model;
 

@@ -11,8 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** One copy per zone in a {@link QueueingModel}: zones 1 ms apart, with busy or sparse clients. */
 @ParameterizedClass
 @MethodSource("listClientCountsAndSeeds")
-@Execution(ExecutionMode.CONCURRENT)
+@ModelTest
 class TailLatencyTest {
   private static final int SERVER_COUNT = 9;
   private static final int LOAD_PER_SERVER = 1250;

@@ -619,7 +619,7 @@ final class IoWorker implements ConnectionListener {
 
   /** A new connection to the address of a load balancer may reach a server that answers. */
   private void closeSilentConnections(long nowNanos) {
-    for (Endpoint endpoint : pool.listEndpoints()) {
+    for (Endpoint endpoint : pool.listActiveEndpoints()) {
       Connection connection = endpoint.getConnection();
       if (connection != null && connection.getReplyWaitNanos(nowNanos) > 2 * MAX_SILENCE_NANOS) {
         connection.close(

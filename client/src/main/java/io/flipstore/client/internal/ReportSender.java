@@ -44,6 +44,8 @@ final class ReportSender {
   private long reportedLookupCount;
   private boolean hasUnsentFailure;
   private long firstFailureNanos;
+  private @Nullable Endpoint preferredEndpoint;
+  private long selectionNanos;
 
   ReportSender(ConnectionPool pool, LookupRecorder recorder) {
     this.pool = pool;
@@ -126,17 +128,33 @@ final class ReportSender {
 
   /** Keeps a connection to the preferred server, which datagrams would not give it. */
   private void connectCollector(long nowNanos) {
-    pool.listEndpoints().stream()
-        .filter(
-            endpoint -> endpoint.usesDatagrams() && !endpoint.isDown() && !endpoint.group.isDown())
-        .min(Comparator.comparingLong(this::computeRank))
-        .ifPresent(endpoint -> endpoint.acquireConnection(nowNanos));
+    Endpoint endpoint = preferredEndpoint;
+    // The selection visits every server, so it is not repeated for each report.
+    if (endpoint == null
+        || !isReachable(endpoint)
+        || !endpoint.isInRotation()
+        || nowNanos - selectionNanos >= MAX_INTERVAL_NANOS) {
+      endpoint =
+          pool.listEndpoints().stream()
+              .filter(ReportSender::isReachable)
+              .min(Comparator.comparingLong(this::computeRank))
+              .orElse(null);
+      preferredEndpoint = endpoint;
+      selectionNanos = nowNanos;
+    }
+    if (endpoint != null) {
+      endpoint.acquireConnection(nowNanos);
+    }
+  }
+
+  private static boolean isReachable(Endpoint endpoint) {
+    return endpoint.usesDatagrams() && !endpoint.isDown() && !endpoint.group.isDown();
   }
 
   private @Nullable Connection findCollector(long nowNanos) {
     Connection best = null;
     long bestRank = Long.MAX_VALUE;
-    for (Endpoint endpoint : pool.listEndpoints()) {
+    for (Endpoint endpoint : pool.listActiveEndpoints()) {
       Connection connection = endpoint.getConnection();
       if (connection != null
           && connection.isEstablished()

@@ -141,7 +141,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
         (endpoint.zone.hashCode() * Double.hashCode(sheddingRank))
             >>> (Integer.SIZE - ZONE_ORDER_BITS);
     return (endpoint.isCrossZone ? zoneOrder : 0)
-        | Penalty.TRANSFERRING.getCostIf(endpoint.hasTransferTurn)
+        | Penalty.TRANSFERRING.getCostIf(endpoint.group.hasTransferTurn)
         | Penalty.NOT_CONNECTED.getCostIf(!endpoint.isReady(lookup.needsConnection()))
         | Penalty.WINDOW_FULL.getCostIf(isWindowFull)
         | Penalty.OTHER_ZONE.getCostIf(endpoint.isCrossZone)

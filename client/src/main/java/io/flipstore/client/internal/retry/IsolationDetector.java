@@ -32,7 +32,7 @@ final class IsolationDetector {
     return replicaCount > 1
         && !pool.hasInputSince(startNanos)
         && nowNanos - startNanos > pool.unresponsiveNanos
-        && pool.listEndpoints().stream()
+        && pool.listActiveEndpoints().stream()
             .filter(endpoint -> endpoint.getReplyWaitNanos(nowNanos) > 0)
             .skip(replicaCount)
             .findAny()

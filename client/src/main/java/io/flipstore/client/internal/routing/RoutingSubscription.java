@@ -347,7 +347,7 @@ public final class RoutingSubscription {
     if (sources.size() >= targetCount) {
       return;
     }
-    List<Endpoint> candidates = pool.listEndpoints();
+    List<Endpoint> candidates = new ArrayList<>(pool.listEndpoints());
     candidates.removeIf(endpoint -> endpoint.isDown() || findSource(endpoint) != null);
     rejectedEndpoints.retainAll(new HashSet<>(candidates));
     if (rejectedEndpoints.size() == candidates.size()) {

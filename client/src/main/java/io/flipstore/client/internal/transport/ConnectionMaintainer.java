@@ -74,6 +74,15 @@ final class ConnectionMaintainer {
         && (endpoint.link == null || !pool.selector.isDeciding());
   }
 
+  /** Returns whether the endpoint has no connection of either kind, and none is scheduled. */
+  boolean isIdle() {
+    Endpoint largeValueEndpoint = endpoint.largeValueEndpoint;
+    return endpoint.getConnection() == null
+        && !isReconnectScheduled
+        && (largeValueEndpoint == null
+            || (!largeValueEndpoint.isDown() && largeValueEndpoint.maintainer.isIdle()));
+  }
+
   boolean hasPendingConnection() {
     return endpoint.getConnection() == null ? isReconnectScheduled : !endpoint.isEstablished();
   }
@@ -109,12 +118,13 @@ final class ConnectionMaintainer {
       current.close("connection was idle");
     } else if (current.isEstablished()
         && nowNanos - connectStartNanos > UNEXPECTED_SERVER_TIMEOUT_NANOS
-        && pool.isUnexpectedServer(endpoint.address, endpoint.serverId)) {
+        && pool.directory.isUnexpectedServer(endpoint.address, endpoint.serverId)) {
       // The next connection resolves the host name again.
       current.close("the address leads to the unexpected server " + endpoint.serverId);
     } else {
       current.refreshToken();
-      if (pool.isSmallCluster
+      // In a larger cluster, these pings could outnumber lookups, so TCP keep-alive replaces them.
+      if (pool.directory.isSmallCluster()
           && replyWaitNanos == 0
           && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
         current.writePing(nowNanos);

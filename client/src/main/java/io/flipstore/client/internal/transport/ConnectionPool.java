@@ -3,33 +3,29 @@ package io.flipstore.client.internal.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.client.embedding.ClientSettings;
-import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.datagram.DatagramNetwork;
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
 import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.routing.Routing;
-import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The endpoints of one event loop: one per bootstrap address and per server in the routing. */
+/**
+ * The endpoints of one event loop, and the limits on their connections.
+ *
+ * <p>Most endpoints of a large cluster are {@linkplain Endpoint#isIdle idle}. Periodic work visits
+ * only the <i>active</i> ones, which include all others: every event that can end an endpoint's
+ * idleness calls {@link #markActive}.
+ */
 public final class ConnectionPool {
-  /** Up to this cluster size, a client connects to every server at its start. */
-  private static final int MAX_FULL_MESH_SERVERS = 32;
-
-  /** Applies to larger clusters. */
+  /** Applies unless the cluster is small. */
   private static final int MAX_CONCURRENT_HANDSHAKES = 4;
 
   /**
@@ -63,12 +59,7 @@ public final class ConnectionPool {
   final Connection.Factory connectionFactory;
   public final SplittableRandom random;
 
-  /**
-   * In a larger cluster, pings of idle connections could outnumber lookups, so only TCP keep-alive
-   * probes them.
-   */
-  boolean isSmallCluster;
-
+  final EndpointDirectory directory;
   final TransportSelector selector;
 
   /** Whether connections carry many lookups even to servers that have datagrams. */
@@ -79,10 +70,6 @@ public final class ConnectionPool {
   public int datagramServerCount;
   public int fallbackServerCount;
 
-  private final long fallbackSeed;
-  private final Map<String, GroupHealth> groupsByName = new HashMap<>();
-  private Map<Integer, ServerInfo> servers = Map.of();
-
   // They limit reconnects and the pings of silent servers. They are separate, so that a zone that
   // is
   // known to be dead delays no other server's return.
@@ -90,14 +77,9 @@ public final class ConnectionPool {
   private final ReconnectLimiter unavailableServerLimiter;
 
   private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
-  private Map<String, Endpoint> endpointsByAddress = new HashMap<>();
-  private final Map<String, String> addressesByServerId = new HashMap<>();
-  private Set<String> addressesOfAvailableServers = Set.of();
-  private List<Endpoint> endpoints = List.of();
-  private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
+  private final BitSet activeIndexes = new BitSet();
   private long lastInputNanos;
   private long spareConnectionNanos;
-  private int handshakeLimit;
   private int checkHandshakeCount;
   private long lastHandshakeNanos;
   private long handshakeDurationNanos;
@@ -119,116 +101,62 @@ public final class ConnectionPool {
     this.connectionFactory = connectionFactory;
     this.random = random;
     spareConnectionNanos = nowNanos;
-    fallbackSeed = random.nextLong();
+    directory = new EndpointDirectory(this, random.nextLong());
     availableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
     unavailableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
     selector = new TransportSelector(this, network, nowNanos);
   }
 
   public @Nullable Endpoint findEndpoint(int serverNumber) {
-    return serverNumber < endpointsByNumber.length ? endpointsByNumber[serverNumber] : null;
+    return directory.findEndpoint(serverNumber);
   }
 
-  /** Returns a mutable copy. */
+  /** Returns an immutable list. */
   public List<Endpoint> listEndpoints() {
-    return new ArrayList<>(endpoints);
+    return directory.getEndpoints();
   }
 
-  /**
-   * Opens the first connections of the mesh, if the choice of a transport has made it necessary.
-   */
-  void startMesh(long nowNanos) {
-    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
+  /** Returns at least the endpoints that have a connection or owe a reply. */
+  public List<Endpoint> listActiveEndpoints() {
+    List<Endpoint> endpoints = listEndpoints();
+    return hasTableOfLongValues
+            || !selector.reachesAllGroups()
+            || activeIndexes.cardinality() == endpoints.size()
+        ? endpoints
+        : activeIndexes.stream().mapToObj(endpoints::get).toList();
+  }
+
+  void markActive(Endpoint endpoint) {
+    setActive(endpoint, true);
+  }
+
+  private void setActive(Endpoint endpoint, boolean isActive) {
+    if (endpoint.index != Endpoint.UNLISTED) {
+      activeIndexes.set(endpoint.index, isActive);
+    }
+  }
+
+  /** Opens the next connections of the mesh, if the choice of a transport has made it necessary. */
+  void extendMesh(long nowNanos) {
+    preconnectEndpoints(
+        /* isStandby= */ false,
+        directory.isSmallCluster()
+            ? EndpointDirectory.MAX_FULL_MESH_SERVERS
+            : MAX_CONCURRENT_HANDSHAKES,
+        nowNanos);
   }
 
   /** Adds, updates and removes endpoints to match {@code routing}. */
   public void applyRouting(Routing routing, long nowNanos) {
-    if (endpoints.isEmpty() || !servers.equals(routing.servers())) {
-      servers = routing.servers();
-      applyServers(routing, nowNanos);
+    if (directory.applyRouting(routing, nowNanos)) {
+      List<Endpoint> endpoints = listEndpoints();
+      activeIndexes.clear();
+      activeIndexes.set(0, endpoints.size());
+      selector.setLinks(
+          endpoints.stream().map(endpoint -> endpoint.link).filter(Objects::nonNull).toList(),
+          nowNanos);
+      extendMesh(nowNanos);
     }
-    for (ServerInfo server : servers.values()) {
-      Endpoint endpoint = findEndpoint(server.number());
-      if (endpoint != null) {
-        endpoint.hasTransferTurn = routing.hasTransferTurn(server);
-      }
-    }
-  }
-
-  private void applyServers(Routing routing, long nowNanos) {
-    groupsByName.values().forEach(group -> group.endpoints.clear());
-    Map<Endpoint, ServerInfo> datagramServers = new HashMap<>();
-    Map<String, Endpoint> unclaimed = endpointsByAddress;
-    endpointsByAddress = new HashMap<>();
-    for (String address : state.settings.bootstrap()) {
-      claimEndpoint(address, unclaimed, nowNanos).isPreconnected = false;
-    }
-    int highestNumber = routing.servers().keySet().stream().reduce(-1, Math::max);
-    endpointsByNumber = new Endpoint[highestNumber + 1];
-    String zone = state.settings.zone();
-    isSmallCluster = routing.servers().size() <= MAX_FULL_MESH_SERVERS;
-    boolean isFullMesh =
-        isSmallCluster
-            || routing.servers().values().stream().noneMatch(server -> server.zone().equals(zone));
-    handshakeLimit = isSmallCluster ? MAX_FULL_MESH_SERVERS : MAX_CONCURRENT_HANDSHAKES;
-    FallbackGroups fallbackGroups =
-        new FallbackGroups(
-            routing.servers().values().stream()
-                .filter(server -> !server.zone().equals(zone))
-                .toList(),
-            fallbackSeed);
-    addressesOfAvailableServers =
-        routing.servers().values().stream()
-            .filter(server -> server.state() != ServerState.UNAVAILABLE)
-            .map(ServerInfo::lookupAddress)
-            .collect(Collectors.toSet());
-    addressesByServerId.clear();
-    for (ServerInfo server : routing.servers().values()) {
-      addressesByServerId.put(server.id(), server.lookupAddress());
-      if (server.state() == ServerState.UNAVAILABLE
-          && addressesOfAvailableServers.contains(server.lookupAddress())) {
-        continue; // Another server has taken over its address.
-      }
-      Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
-      endpointsByNumber[server.number()] = endpoint;
-      endpoint.applyState(server.state(), nowNanos);
-      endpoint.routedServerId = server.id();
-      endpoint.zone = server.zone();
-      endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
-      endpoint.meshRank =
-          isFullMesh || !endpoint.isCrossZone ? Rank.PRIMARY : fallbackGroups.getRank(server);
-      endpoint.group =
-          groupsByName.computeIfAbsent(
-              server.zone() + "/" + server.group(), unused -> new GroupHealth());
-      endpoint.group.endpoints.add(endpoint);
-      if (settings.transport() != ClientTransport.TCP
-          && server.fields().getValue(ServerInfo.ACCEPTS_DATAGRAMS)) {
-        datagramServers.put(endpoint, server);
-      }
-      endpoint.isPreconnected =
-          state.settings.isWarmUpEnabled() && endpoint.meshRank == Rank.PRIMARY;
-      endpoint.isStandby = !isFullMesh && endpoint.isCrossZone;
-    }
-    endpoints = new ArrayList<>(endpointsByAddress.values());
-    // Clients that start together must not connect to the servers in the same order.
-    Collections.rotate(endpoints, Math.floorMod(fallbackSeed, endpoints.size()));
-    groupsByName.values().removeIf(group -> group.endpoints.isEmpty());
-    for (Endpoint endpoint : endpoints) {
-      endpoint.applyDatagramServer(datagramServers.get(endpoint), routing.clusterId(), nowNanos);
-    }
-    selector.setLinks(
-        endpoints.stream().map(endpoint -> endpoint.link).filter(Objects::nonNull).toList(),
-        nowNanos);
-    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
-    // Closing retries lookups, which must not happen in the middle of a routing change.
-    unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
-  }
-
-  /** Returns whether the routing expects another server than {@code serverId} at the address. */
-  boolean isUnexpectedServer(String address, String serverId) {
-    return !serverId.isEmpty()
-        && addressesOfAvailableServers.contains(address)
-        && !address.equals(addressesByServerId.get(serverId));
   }
 
   public void recordInput(long nowNanos) {
@@ -271,7 +199,7 @@ public final class ConnectionPool {
   }
 
   List<Endpoint> listEstablishedEndpoints() {
-    return endpoints.stream().filter(Endpoint::isEstablished).toList();
+    return listActiveEndpoints().stream().filter(Endpoint::isEstablished).toList();
   }
 
   ReconnectLimiter getReconnectLimiter(Endpoint endpoint) {
@@ -283,7 +211,7 @@ public final class ConnectionPool {
   void recordHandshake(long durationNanos, long nowNanos) {
     lastHandshakeNanos = nowNanos;
     handshakeDurationNanos = Math.min(durationNanos, MIN_REPLY_TIMEOUT_NANOS);
-    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
+    extendMesh(nowNanos);
     recordRecovery();
     selector.recordHandshake(nowNanos);
   }
@@ -298,7 +226,7 @@ public final class ConnectionPool {
   public boolean isWithinConnectionLimit(Endpoint endpoint) {
     return endpoint.getFallbackRank() != Rank.LAST_RESORT
         || endpoint.getConnection() != null
-        || endpoints.stream()
+        || listActiveEndpoints().stream()
                 .filter(other ->
                     other.getFallbackRank() == Rank.LAST_RESORT && other.getConnection() != null)
                 .count()
@@ -310,6 +238,7 @@ public final class ConnectionPool {
    * oldest attempt to reach a host that is down. The listener may be called before this returns.
    */
   void evictReconnect(long nowNanos) {
+    List<Endpoint> endpoints = listEndpoints();
     int spareCount = MAX_LAST_RESORT_CONNECTIONS;
     for (Endpoint endpoint : endpoints) {
       spareCount += endpoint.getFallbackRank() == Rank.LAST_RESORT ? 0 : 1;
@@ -331,20 +260,21 @@ public final class ConnectionPool {
     int establishedCount = 0;
     checkHandshakeCount =
         (int)
-            endpoints.stream()
+            listActiveEndpoints().stream()
                 .filter(endpoint -> endpoint.maintainer.hasPendingConnection())
                 .count();
     selector.maintainTransport(nowNanos);
-    groupsByName.values().forEach(group -> group.pingIfDown(random, nowNanos));
-    datagramServerCount = (int) selector.getLinks().stream().filter(DatagramLink::isUsable).count();
-    fallbackServerCount =
-        selector.isDeciding() ? 0 : selector.getLinks().size() - datagramServerCount;
-    for (Endpoint endpoint : endpoints) {
+    directory.getGroups().forEach(group -> group.pingIfDown(random, nowNanos));
+    int unusableCount = selector.listUnusableLinks().size();
+    datagramServerCount = selector.getLinkCount() - unusableCount;
+    fallbackServerCount = selector.isDeciding() ? 0 : unusableCount;
+    for (Endpoint endpoint : listActiveEndpoints()) {
       endpoint.maintainer.maintainConnection(nowNanos);
       establishedCount += endpoint.isEstablished() ? 1 : 0;
+      setActive(endpoint, !endpoint.isIdle(nowNanos));
     }
     hasEstablishedConnection = establishedCount > 0;
-    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
+    extendMesh(nowNanos);
     if (!hasRecentHandshake(STANDBY_DELAY_FACTOR, nowNanos)) {
       preconnectEndpoints(/* isStandby= */ true, /* maxHandshakeCount= */ 1, nowNanos);
     }
@@ -357,6 +287,7 @@ public final class ConnectionPool {
    * out in the servers' queues.
    */
   private void preconnectEndpoints(boolean isStandby, int maxHandshakeCount, long nowNanos) {
+    List<Endpoint> endpoints = listActiveEndpoints();
     long handshakeCount = endpoints.stream().filter(Endpoint::isConnecting).count();
     for (Endpoint endpoint : endpoints) {
       if (handshakeCount < maxHandshakeCount
@@ -369,7 +300,7 @@ public final class ConnectionPool {
 
   /** Returns whether a connection that is opened ahead of use is still in its first handshake. */
   public boolean isPreconnecting() {
-    return endpoints.stream()
+    return listActiveEndpoints().stream()
         .anyMatch(endpoint ->
             endpoint.isConnecting()
                 && !endpoint.isStandby
@@ -408,7 +339,7 @@ public final class ConnectionPool {
    * no other frame waits to be sent.
    */
   public boolean isReadyForDatagram() {
-    return datagramServerCount == servers.size()
+    return datagramServerCount == directory.getServerCount()
         && !hasTableOfLongValues
         && selector.hasTicket()
         && !selector.getTransport().hasQueuedFrames();
@@ -424,16 +355,5 @@ public final class ConnectionPool {
     for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
       connection.flushOutput();
     }
-  }
-
-  private Endpoint claimEndpoint(String address, Map<String, Endpoint> unclaimed, long nowNanos) {
-    return endpointsByAddress.computeIfAbsent(
-        address,
-        unused -> {
-          Endpoint existing = unclaimed.remove(address);
-          return existing != null
-              ? existing
-              : new Endpoint(address, /* isForLargeValues= */ false, this, nowNanos);
-        });
   }
 }

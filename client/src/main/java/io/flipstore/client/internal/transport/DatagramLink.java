@@ -168,6 +168,7 @@ final class DatagramLink implements DatagramPath.Listener {
 
   @Override
   public void onSend(long nowNanos) {
+    pool.markActive(endpoint);
     lastSendNanos = nowNanos;
     if (isUsable()) {
       scope.recordSend(nowNanos);
@@ -178,6 +179,7 @@ final class DatagramLink implements DatagramPath.Listener {
 
   @Override
   public void onReply(long nowNanos) {
+    pool.markActive(endpoint);
     lastReplyNanos = nowNanos;
     hintCount = 0;
     refusedTicket = null;
@@ -224,6 +226,7 @@ final class DatagramLink implements DatagramPath.Listener {
 
   @Override
   public void onHint(Ticket ticket, long nowNanos) {
+    pool.markActive(endpoint);
     if (!selector.tryReplaceTicket(ticket, nowNanos) && ++hintCount >= MAX_HINTS && isUsable()) {
       // This server lacks the key of a new ticket, or is not the one that the routing names.
       scope.isBlocked = true;

@@ -17,6 +17,7 @@ public final class Endpoint {
    */
   public static final double CONGESTED_SHARE = 0.5;
 
+  static final int UNLISTED = -1;
   private static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   public final String address;
@@ -38,7 +39,10 @@ public final class Endpoint {
   public boolean isCrossZone;
   public GroupHealth group = new GroupHealth();
   Rank meshRank = Rank.PRIMARY;
-  public boolean hasTransferTurn;
+
+  /** Its index in {@link ConnectionPool#listEndpoints}. */
+  int index = UNLISTED;
+
   boolean isPreconnected;
 
   /**
@@ -245,6 +249,7 @@ public final class Endpoint {
   public Connection acquireConnection(long nowNanos) {
     maintainer.lastUseNanos = nowNanos;
     if (connection == null) {
+      pool.markActive(this);
       maintainer.connectStartNanos = nowNanos;
       connection = pool.connectionFactory.openConnection(this, pool, nowNanos);
     }
@@ -261,6 +266,7 @@ public final class Endpoint {
     if (largeValueEndpoint == null) {
       largeValueEndpoint = new Endpoint(address, /* isForLargeValues= */ true, pool, nowNanos);
     }
+    pool.markActive(this);
     return largeValueEndpoint.acquireConnection(nowNanos);
   }
 
@@ -319,6 +325,7 @@ public final class Endpoint {
   }
 
   void markDown(ConnectionFailure failure) {
+    pool.markActive(this);
     isDown = true;
     lastFailure = failure;
   }
@@ -378,6 +385,16 @@ public final class Endpoint {
 
   @Nullable DatagramLink findUsableLink() {
     return link != null && link.isUsable() ? link : null;
+  }
+
+  /** Returns whether datagrams serve it, and it has nothing that needs a periodic check. */
+  boolean isIdle(long nowNanos) {
+    DatagramLink usable = findUsableLink();
+    return usable != null
+        && !usable.isGoingAway
+        && usable.scope.getReplyWaitNanos(nowNanos + 1) == 0
+        && !isDown
+        && maintainer.isIdle();
   }
 
   /** Returns whether lookups regularly need its connection. */

@@ -21,6 +21,9 @@ public final class GroupHealth {
 
   private static final long MAX_RECOVERY_NANOS = SECONDS.toNanos(10);
 
+  /** Whether it is this group's turn to transfer, so that clients prefer the zone's others. */
+  public boolean hasTransferTurn;
+
   final DatagramScope datagrams = new DatagramScope();
   final List<Endpoint> endpoints = new ArrayList<>();
 

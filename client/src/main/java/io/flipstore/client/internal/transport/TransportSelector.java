@@ -81,8 +81,23 @@ final class TransportSelector implements DatagramNetwork.Receiver {
     return !hasDecided && !links.isEmpty() && pool.settings.isWarmUpEnabled();
   }
 
-  List<DatagramLink> getLinks() {
-    return links;
+  /** Returns whether a link is usable unless something particular to its server prevents that. */
+  boolean reachesAllGroups() {
+    return hasTicket()
+        && !clusterScope.isBlocked
+        && pool.directory.getGroups().stream().noneMatch(group -> group.datagrams.isBlocked);
+  }
+
+  int getLinkCount() {
+    return links.size();
+  }
+
+  List<DatagramLink> listUnusableLinks() {
+    return pool.listActiveEndpoints().stream()
+        .map(endpoint -> endpoint.link)
+        .filter(Objects::nonNull)
+        .filter(link -> !link.isUsable())
+        .toList();
   }
 
   void setLinks(List<DatagramLink> newLinks, long nowNanos) {
@@ -168,7 +183,7 @@ final class TransportSelector implements DatagramNetwork.Receiver {
     if (hasDecided && nowNanos - nextRetryNanos >= 0) {
       nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
       List<DatagramLink> blocked =
-          links.stream().filter(link -> !link.isUsable() && !link.isTicketRefused()).toList();
+          listUnusableLinks().stream().filter(link -> !link.isTicketRefused()).toList();
       if (!blocked.isEmpty()) {
         int startIndex = pool.random.nextInt(blocked.size());
         for (int offset = 0; offset < Math.min(blocked.size(), 1 + retryCount); offset++) {
@@ -257,7 +272,7 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   private void decideForConnections(long nowNanos) {
     if (!hasDecided) {
       hasDecided = true;
-      pool.startMesh(nowNanos);
+      pool.extendMesh(nowNanos);
     }
   }
 

@@ -93,9 +93,9 @@ public record Routing(
     return fields.getValue(READABLE_TABLES);
   }
 
-  /** Returns whether it is the turn of {@code server}'s replica group to transfer. */
-  public boolean hasTransferTurn(ServerInfo server) {
-    Integer group = transferGroups.get(server.zone());
-    return group != null && group == server.group();
+  /** Returns whether it is the turn of {@code group} in {@code zone} to transfer. */
+  public boolean hasTransferTurn(String zone, int group) {
+    Integer transferGroup = transferGroups.get(zone);
+    return transferGroup != null && transferGroup == group;
   }
 }

@@ -45,7 +45,7 @@ public record ServerInfo(
     this(number, id, zone, group, lookupAddress, httpAddress, state, TaggedFields.EMPTY);
   }
 
-  ServerInfo withState(ServerState newState) {
+  public ServerInfo withState(ServerState newState) {
     return new ServerInfo(number, id, zone, group, lookupAddress, httpAddress, newState, fields);
   }
 

@@ -26,7 +26,7 @@ final class TransferTurns {
   Permission updatePermission(ClusterView view, long nowNanos) {
     ServerInfo self = view.assignment().getSelf();
     Routing routing = view.assignment().getRouting();
-    if (self == null || !routing.hasTransferTurn(self)) {
+    if (self == null || !routing.hasTransferTurn(self.zone(), self.group())) {
       turnSeenAtNanos = null;
     } else if (turnSeenAtNanos == null) {
       turnSeenAtNanos = nowNanos;

@@ -1,7 +1,5 @@
 package io.flipstore.client.internal;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.internal.retry.Dispatcher;
@@ -113,7 +111,6 @@ final class ModelClient implements ConnectionListener {
   }
 
   CompletableFuture<?> startRequest(byte[][] keys) {
-    int keyCount = keys.length;
     Request<LookupResult[]> request =
         new Request<>(
             QueueingModel.TABLE,
@@ -124,16 +121,33 @@ final class ModelClient implements ConnectionListener {
             LookupResult[]::clone);
     dispatcher.startRequest(request, model.nowNanos);
     onReadComplete();
-    return request.future.whenComplete((results, failure) -> {
-      for (int index = 0; results != null && index < keyCount; index++) {
-        assertThat(Arrays.equals(results[index].value(), 0, Long.BYTES, keys[index], 0, Long.BYTES))
-            .as("own value")
-            .isTrue();
+    // A dependent stage would wrap each failure in an exception, whose stack trace is expensive.
+    CompletableFuture<LookupResult[]> checked = new CompletableFuture<>();
+    var unused =
+        request.future.handle((results, failure) -> {
+          if (failure == null) {
+            return hasOwnValues(keys, results)
+                ? checked.complete(results)
+                : checked.completeExceptionally(new AssertionError("A value is not its key"));
+          }
+          if (pool.hasInputSince(model.nowNanos - pool.unresponsiveNanos)) {
+            failuresDespiteRepliesCount++;
+          }
+          return checked.completeExceptionally(failure);
+        });
+    return checked;
+  }
+
+  private static boolean hasOwnValues(byte[][] keys, LookupResult[] results) {
+    for (int index = 0; index < keys.length; index++) {
+      byte[] value = results[index].valueOrNull();
+      if (value == null
+          || value.length < Long.BYTES
+          || !Arrays.equals(value, 0, Long.BYTES, keys[index], 0, Long.BYTES)) {
+        return false;
       }
-      if (failure != null && pool.hasInputSince(model.nowNanos - pool.unresponsiveNanos)) {
-        failuresDespiteRepliesCount++;
-      }
-    });
+    }
+    return true;
   }
 
   @Override

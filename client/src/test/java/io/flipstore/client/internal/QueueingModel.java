@@ -19,12 +19,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -64,8 +63,6 @@ final class QueueingModel {
       double p99Millis,
       double p999Millis) {}
 
-  private record Event(long timeNanos, long sequence, Runnable action) {}
-
   final SplittableRandom random;
   final ByteBuf frameBuffer = Unpooled.buffer();
   final ModelLink link = new ModelLink();
@@ -92,12 +89,9 @@ final class QueueingModel {
   /** The cost of opening a connection, in packets on {@link #link}. */
   int handshakePacketCount;
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final ModelEventQueue events = new ModelEventQueue();
   private final Map<Integer, ServerInfo> serverInfos = new HashMap<>();
   private final TableRouting table;
-  private long eventCount;
   private long revision;
 
   QueueingModel(
@@ -180,7 +174,7 @@ final class QueueingModel {
   }
 
   void schedule(long delayNanos, Runnable action) {
-    events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+    events.addEvent(nowNanos + delayNanos, action);
   }
 
   ModelServer getServer(String address) {
@@ -206,10 +200,10 @@ final class QueueingModel {
     while (latencies.size() < requestCount) {
       runUntil(nowNanos + MILLISECOND);
     }
-    Collections.sort(latencies);
+    double[] sorted = latencies.stream().mapToDouble(Double::doubleValue).sorted().toArray();
     double sentCount = countRequests(server -> true);
     return new Result(
-        (double) latencies.stream().filter(latency -> latency.isInfinite()).count() / requestCount,
+        (double) Arrays.stream(sorted).filter(Double::isInfinite).count() / requestCount,
         sentCount / requestCount / keyCount - 1,
         (double) pingCount / requestCount / keyCount,
         countRequests(server -> server.group == 0) / sentCount,
@@ -218,10 +212,10 @@ final class QueueingModel {
                 .sum()
             / requestCount
             / keyCount,
-        latencies.get(requestCount / 2),
-        latencies.get(requestCount * 9 / 10),
-        latencies.get(requestCount * 99 / 100),
-        latencies.get((int) (requestCount * 999L / 1000)));
+        sorted[requestCount / 2],
+        sorted[requestCount * 9 / 10],
+        sorted[requestCount * 99 / 100],
+        sorted[(int) (requestCount * 999L / 1000)]);
   }
 
   /** Returns a list to which each request adds its latency in milliseconds when it ends. */
@@ -235,7 +229,7 @@ final class QueueingModel {
           clients
               .get(random.nextInt(clients.size()))
               .startRequest(keyCount)
-              .whenComplete((result, failure) ->
+              .handle((result, failure) ->
                   latencies.add(
                       failure == null
                           ? (double) (nowNanos - startNanos) / MILLISECOND
@@ -280,10 +274,9 @@ final class QueueingModel {
   }
 
   void runUntil(long endNanos) {
-    while (!events.isEmpty() && events.element().timeNanos() <= endNanos) {
-      Event event = events.remove();
-      nowNanos = event.timeNanos();
-      event.action().run();
+    while (events.hasEventUntil(endNanos)) {
+      nowNanos = events.getFirstTimeNanos();
+      events.removeFirstAction().run();
     }
     nowNanos = endNanos;
   }

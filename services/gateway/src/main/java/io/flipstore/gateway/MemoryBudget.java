@@ -69,6 +69,10 @@ final class MemoryBudget implements TransferBudget {
     return evictionCount.sum();
   }
 
+  int getStalledAccountCount() {
+    return stalledAccounts.size();
+  }
+
   long getFreeBytes() {
     return capacityBytes - usedBytes.get();
   }

@@ -95,6 +95,8 @@ class MemoryBudgetTest {
     openSocket("GET t:size=16000000\r\n");
     openSocket("GET t:size=15000000\r\n");
     await().atMost(TIMEOUT).until(() -> gateway.budget.getUsedBytes() > 31_000_000);
+    // The largest of the stalled callers is evicted, and either may be detected first.
+    await().atMost(TIMEOUT).until(() -> gateway.budget.getStalledAccountCount() == 2);
 
     waitForLargeValue();
 

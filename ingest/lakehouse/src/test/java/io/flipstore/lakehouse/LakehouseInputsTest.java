@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Reads the tables of {@code fixtures/tables.sql}, which are in another directory than they were.
@@ -166,6 +167,55 @@ class LakehouseInputsTest {
     assertThatThrownBy(() -> readTable(table))
         .isInstanceOf(InputException.class)
         .hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void truncatedManifestListFailsTheRead() throws IOException {
+    Path table = extractFiles("iceberg_positions");
+    for (Path file : listFiles(table)) {
+      if (file.getFileName().toString().startsWith("snap-")) {
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 30));
+      }
+    }
+
+    assertThatThrownBy(() -> readTable(table)).hasMessageContainingAll("snap-", "truncated");
+  }
+
+  @Test
+  void emptyDeltaCommitFailsTheRead() throws IOException {
+    Path table = extractFiles("delta_deletes");
+    Files.writeString(table.resolve("_delta_log/%020d.json".formatted(4)), "");
+
+    assertThatThrownBy(() -> readTable(table)).hasMessageContaining("4.json: the commit is empty");
+  }
+
+  @Test
+  void deltaCommitWithoutItsLastLineFailsTheRead() throws IOException {
+    Path table = extractFiles("delta_deletes");
+    Path commit = table.resolve("_delta_log/%020d.json".formatted(0));
+    List<String> lines = Files.readAllLines(commit);
+    Files.write(commit, lines.subList(0, lines.size() - 1));
+
+    assertThatThrownBy(() -> readTable(table.toString(), new SnapshotSelection("0", false)))
+        .hasMessageContaining("has 2 data files in its log, but 3 in its checksum file");
+  }
+
+  @Test
+  void copiedTableIsFoundThroughDotSegments() throws IOException {
+    Path table = extractFiles("iceberg_imported");
+
+    assertThat(readTable(table.resolve("metadata/./v4.metadata.json"))).isEqualTo(readTable(table));
+  }
+
+  @Test
+  @ExpectedToFail("Delta Kernel cannot parse a schema with the type void")
+  void deltaColumnOfTypeVoidIsOmitted() throws IOException {
+    Path table = extractFiles("delta_variant");
+    Path commit = table.resolve("_delta_log/%020d.json".formatted(0));
+    Files.writeString(commit, Files.readString(commit).replace("\\\"variant\\\"", "\\\"void\\\""));
+    Files.delete(table.resolve("_delta_log/%020d.crc".formatted(0)));
+
+    assertThat(readTable(table).records()).containsExactly("k=1");
   }
 
   @Test

@@ -7,11 +7,15 @@ import io.flipstore.input.table.TableSchema;
 import io.flipstore.input.table.TableSnapshot;
 import io.flipstore.lakehouse.storage.TableStorage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.SeekableByteArrayInput;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
@@ -84,10 +88,38 @@ public final class IcebergSnapshots {
                 () -> byPosition.loadDeletedRows().or(byEquality.loadDeletedRows())));
       }
     }
+    checkManifestList(io, scan.snapshot().manifestListLocation());
     return new TableSnapshot(
         new InputSnapshot("iceberg", root, Long.toString(scan.snapshot().snapshotId())),
         schema,
         files);
+  }
+
+  /**
+   * Avro's reader ends without an error at a truncated block, which would omit data and deletes. No
+   * metadata records the size of this file, unlike that of a manifest.
+   *
+   * @param location null if the snapshot names its manifests itself, as format 1 allows
+   */
+  private static void checkManifestList(IcebergFileIo io, @Nullable String location)
+      throws IOException {
+    if (location == null) {
+      return;
+    }
+    byte[] bytes;
+    try (InputStream content = io.newInputFile(location).newStream()) {
+      bytes = content.readAllBytes();
+    }
+    try (DataFileReader<Object> reader =
+        new DataFileReader<>(new SeekableByteArrayInput(bytes), new GenericDatumReader<>())) {
+      while (reader.hasNext()) {
+        reader.next();
+      }
+      if (reader.previousSync() != bytes.length) {
+        throw new InputException(
+            io.relocation().apply(location) + ": the manifest list is truncated");
+      }
+    }
   }
 
   /**

@@ -52,7 +52,10 @@ public final class TableStorage implements AutoCloseable {
     inputLocation =
         S3_URL.matcher(input).matches()
             ? input.replaceFirst("/$", "")
-            : Path.of(normalizeLocation(input)).toAbsolutePath().toString();
+            : Path.of(normalizeLocation(input))
+                .toAbsolutePath()
+                .toString()
+                .replaceAll("/\\.(?=/|$)", "");
   }
 
   /** Returns {@code location} as a path or an s3:// URL, so that two spellings are equal. */

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the builder saw in the columns of its input.
  *
- * @param keyFormCounts as {@link ColumnStatistics#formCounts}, for the key
+ * @param keyFormCounts as {@link ColumnStatistics#formCounts}, for the key. The forms of a joined
+ *     key start with the number of their part, as in {@code 2.integer}
  * @param values one entry per value column, or none if the builder collected none
  * @param snapshot null unless the input was a Delta Lake or Iceberg table
  */

@@ -39,7 +39,17 @@ public record KeyDefinition(List<String> names, String separator) implements Ser
       List<String> names, @Nullable String separator) {
     return names.isEmpty() && separator == null
         ? null
-        : new KeyDefinition(names, separator == null ? DEFAULT_SEPARATOR : separator);
+        : new KeyDefinition(
+            names, separator == null ? DEFAULT_SEPARATOR : parseSeparator(separator));
+  }
+
+  private static String parseSeparator(String text) {
+    String separator = CharacterEscapes.decodeEscape(text);
+    if (!separator.equals(text) && separator.charAt(0) > Byte.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "Invalid --key-separator '" + text + "': expected text, \\t, or \\x00 to \\x7f");
+    }
+    return separator;
   }
 
   /**

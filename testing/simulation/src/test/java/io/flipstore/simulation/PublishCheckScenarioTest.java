@@ -75,24 +75,24 @@ class PublishCheckScenarioTest extends ScenarioFixture {
   @Test
   void convertedKeysDoNotReplaceABuildWithoutFormCounts() {
     swapTo(createBuild(1, 0, "string", 0));
-    BuildDescription converted =
-        cluster.blobStore.addBuild(
-            new BuildDescription(
-                new BuildId(7),
-                0,
-                1,
-                1_000,
-                0,
-                "key",
-                List.of("value"),
-                List.of(100L),
-                2L,
-                Map.of("integer_as_float", 1_000L),
-                List.of(),
-                0));
+    BuildDescription converted = createBuildWithKeys(7, Map.of("integer_as_float", 1_000L));
 
     assertThat(publishBuild(converted, null).reason())
         .contains("floating-point notation", "--force");
+  }
+
+  @Test
+  void eachPartOfAJoinedKeyIsChecked() {
+    BuildDescription converted =
+        createBuildWithKeys(7, Map.of("1.fractional", 1_000L, "2.integer_as_float", 1_000L));
+    assertThat(publishBuild(converted, null).reason())
+        .contains("1000 of 1000 keys have whole numbers in floating-point notation in part 2");
+
+    swapTo(createBuildWithKeys(8, Map.of("1.text", 1_000L, "2.zero_padded_integer", 1_000L)));
+    BuildDescription unpadded =
+        createBuildWithKeys(9, Map.of("1.text", 1_000L, "2.integer", 1_000L));
+    assertThat(publishBuild(unpadded, null).reason())
+        .contains("part 2 of the key changed from (zero_padded_integer: 1000)");
   }
 
   @Test
@@ -124,6 +124,23 @@ class PublishCheckScenarioTest extends ScenarioFixture {
 
     assertOutcome(publishBuild(createBuild(1, 0, "string", 0), 1_000L).version(), SwapOutcome.LIVE);
     assertThat(rollBack(null).buildId()).isEqualTo(first.buildId());
+  }
+
+  private BuildDescription createBuildWithKeys(long id, Map<String, Long> keyFormCounts) {
+    return cluster.blobStore.addBuild(
+        new BuildDescription(
+            new BuildId(id),
+            0,
+            1,
+            1_000,
+            0,
+            "key",
+            List.of("value"),
+            List.of(100L),
+            id,
+            keyFormCounts,
+            List.of(),
+            0));
   }
 
   private PublishResult publishBuild(BuildDescription build, Long dataTimeMillis) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.input.CsvEscape;
 import io.flipstore.input.CsvSettings;
+import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.Header;
 import io.flipstore.input.row.RowEncoder;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,11 @@ final class CsvRowParser {
 
   private @Nullable String parseField(int column) {
     if (keyColumns.get(column) && tokenizer.isFieldEmpty(column)) {
-      return "the key is empty, which means null in CSV";
+      ColumnMapping mapping = encoder.getMapping();
+      return (mapping.keyIndexes().size() == 1
+              ? "the key"
+              : "key part " + Header.quoteName(mapping.columnNames().get(column)))
+          + " is empty, which means null in CSV";
     }
     for (byte[] nullText : nullTexts) {
       if (tokenizer.isUnquotedText(column, nullText)) {

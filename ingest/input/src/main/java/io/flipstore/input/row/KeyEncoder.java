@@ -44,6 +44,11 @@ final class KeyEncoder {
     return key;
   }
 
+  /** Returns the fields that {@link #encodeKey} joins. */
+  Field[] getParts() {
+    return parts;
+  }
+
   /** Returns null, or why the row has no valid key. */
   @Nullable String encodeKey() throws IOException {
     String problem = null;

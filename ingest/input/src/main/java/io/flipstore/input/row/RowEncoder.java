@@ -88,7 +88,7 @@ public final class RowEncoder {
           + " bytes; the limit is "
           + Limits.MAX_VALUE_BYTES;
     }
-    statistics.addRow(key, values, isEmptyCountedAsNull);
+    statistics.addRow(keyEncoder.getParts(), values, isEmptyCountedAsNull);
     sink.acceptRecord(
         key.array,
         key.offset,

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Counts rows, and the nulls and forms of the key and each value column. Not thread-safe. */
+/** Counts rows, and the nulls and forms of each key part and value column. Not thread-safe. */
 public final class RowStatistics implements Serializable {
   static final String COLUMN_ORIENTED_HINT =
       "the JSON seems to hold whole columns instead of rows. Write one object per row, in pandas with to_json(orient='records', lines=True)";
@@ -57,7 +57,7 @@ public final class RowStatistics implements Serializable {
     }
   }
 
-  private final Counts keyCounts = new Counts();
+  private final List<Counts> keyPartCounts = new ArrayList<>();
   private final Counts[] valueCounts;
   private long rowCount;
 
@@ -65,9 +65,11 @@ public final class RowStatistics implements Serializable {
     valueCounts = Stream.generate(Counts::new).limit(valueColumnCount).toArray(Counts[]::new);
   }
 
-  void addRow(Field key, Field[] values, boolean isEmptyNull) {
+  void addRow(Field[] keyParts, Field[] values, boolean isEmptyNull) {
     rowCount++;
-    keyCounts.addForm(ValueForm.classifyKey(key));
+    for (int index = 0; index < keyParts.length; index++) {
+      getKeyPartCounts(index).addForm(ValueForm.classifyKey(keyParts[index]));
+    }
     for (int index = 0; index < values.length; index++) {
       valueCounts[index].addField(values[index], isEmptyNull);
     }
@@ -75,7 +77,9 @@ public final class RowStatistics implements Serializable {
 
   public void addStatistics(RowStatistics other) {
     rowCount += other.rowCount;
-    keyCounts.addCounts(other.keyCounts);
+    for (int index = 0; index < other.keyPartCounts.size(); index++) {
+      getKeyPartCounts(index).addCounts(other.keyPartCounts.get(index));
+    }
     for (int index = 0; index < valueCounts.length; index++) {
       valueCounts[index].addCounts(other.valueCounts[index]);
     }
@@ -99,7 +103,8 @@ public final class RowStatistics implements Serializable {
   public void checkRowOriented(String sourceName, long jsonFileCount) throws InputException {
     if (hasRows()
         && rowCount == jsonFileCount
-        && keyCounts.getCount(ValueForm.NESTED) == rowCount) {
+        && keyPartCounts.size() == 1
+        && keyPartCounts.get(0).getCount(ValueForm.NESTED) == rowCount) {
       throw new InputException(
           sourceName
               + ": the only key of the file is an object or an array, so "
@@ -119,6 +124,21 @@ public final class RowStatistics implements Serializable {
               rowCount,
               valueCounts[index].getCountsByForm()));
     }
-    return new InputStatistics(keyCounts.getCountsByForm(), values);
+    Map<String, Long> keyFormCounts = new TreeMap<>();
+    for (int index = 0; index < keyPartCounts.size(); index++) {
+      String prefix = keyPartCounts.size() == 1 ? "" : (index + 1) + ".";
+      keyPartCounts
+          .get(index)
+          .getCountsByForm()
+          .forEach((form, count) -> keyFormCounts.put(prefix + form, count));
+    }
+    return new InputStatistics(keyFormCounts, values);
+  }
+
+  private Counts getKeyPartCounts(int index) {
+    if (index == keyPartCounts.size()) {
+      keyPartCounts.add(new Counts());
+    }
+    return keyPartCounts.get(index);
   }
 }

@@ -1,13 +1,18 @@
 package io.flipstore.input.row;
 
+import static io.flipstore.input.reader.Inputs.SPLIT_BYTES;
 import static io.flipstore.input.reader.Inputs.assertRefused;
+import static io.flipstore.input.reader.Inputs.openSource;
 import static io.flipstore.input.reader.Inputs.readPairs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.input.CsvSettings;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.KeyDefinition;
+import io.flipstore.input.RecordSource;
+import io.flipstore.input.SplitReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +65,34 @@ class KeyEncoderTest {
 
   @Test
   void refusesEmptyPartInCsv() throws IOException {
-    assertRefused(writeFile("a.csv", "a,b\n1,\n"), selectKey(":", "a", "b"), "the key is empty");
+    assertRefused(
+        writeFile("a.csv", "a,b\n1,\n"), selectKey(":", "a", "b"), "key part 'b' is empty");
+  }
+
+  @Test
+  void countsTheFormsOfEachPart() throws Exception {
+    Path file = writeFile("a.csv", "country,id,value\nUS,1001.0,x\nDE,007,y\n");
+
+    try (RecordSource source = openSource(file, selectKey(":", "country", "id"), SPLIT_BYTES);
+        SplitReader reader = source.openReader()) {
+      while (reader.readNextSplit(
+          (key, keyOffset, keyLength, value, valueOffset, valueLength, line) -> {})) {}
+      reader.checkComplete();
+      assertThat(reader.getStatistics().keyFormCounts())
+          .isEqualTo(Map.of("1.text", 2L, "2.integer_as_float", 1L, "2.zero_padded_integer", 1L));
+    }
+  }
+
+  @Test
+  void separatorOptionHasTheEscapesOfTheDelimiter() {
+    List<String> names = List.of("a", "b");
+
+    assertThat(KeyDefinition.fromOptions(names, "\\t")).isEqualTo(new KeyDefinition(names, "\t"));
+    assertThat(KeyDefinition.fromOptions(names, "\\x1f"))
+        .isEqualTo(new KeyDefinition(names, "\037"));
+    assertThat(KeyDefinition.fromOptions(names, "\\")).isEqualTo(new KeyDefinition(names, "\\"));
+    assertThatThrownBy(() -> KeyDefinition.fromOptions(names, "\\xff"))
+        .hasMessageContaining("--key-separator");
   }
 
   @Test

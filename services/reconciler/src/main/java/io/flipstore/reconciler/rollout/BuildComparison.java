@@ -7,6 +7,7 @@ import io.flipstore.reconciler.state.ColumnSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,7 @@ final class BuildComparison {
     }
     List<ColumnSummary> before = sortColumns(previous.valueStatistics());
     List<ColumnSummary> after = sortColumns(build.valueStatistics());
-    String difference =
-        findKeyDifference(
-            reference,
-            new FormCounts(previous.keyFormCounts()),
-            new FormCounts(build.keyFormCounts()));
+    String difference = findKeyDifference(reference, build);
     // The manifest of an older release has no statistics.
     if (before.size() == after.size() && build.recordCount() > 0) {
       for (int index = 0; difference == null && index < after.size(); index++) {
@@ -71,23 +68,45 @@ final class BuildComparison {
 
   /** Describes integer keys in floating-point notation, unless {@code reference} has such keys. */
   static @Nullable String findConvertedKeys(@Nullable Version reference, BuildDescription build) {
-    FormCounts keys = new FormCounts(build.keyFormCounts());
-    if (!keys.hasConvertedIntegers()
-        || (reference != null
-            && new FormCounts(reference.publication.build().keyFormCounts())
-                .hasFloatingPointText())) {
-      return null;
+    Map<String, FormCounts> previousParts =
+        FormCounts.splitKeyParts(
+            reference == null ? Map.of() : reference.publication.build().keyFormCounts());
+    for (var part : FormCounts.splitKeyParts(build.keyFormCounts()).entrySet()) {
+      FormCounts keys = part.getValue();
+      if (keys.hasConvertedIntegers()
+          && !previousParts
+              .getOrDefault(part.getKey(), FormCounts.UNKNOWN)
+              .hasFloatingPointText()) {
+        boolean isWholeKey = part.getKey().isEmpty();
+        return "%d of %d keys %s whole numbers in floating-point notation%s, such as 1001.0 or 1.2E+15, so a lookup of their digits finds nothing; export %s '%s' as an integer or as text"
+            .formatted(
+                keys.getCount(FormCounts.INTEGER_AS_FLOAT),
+                keys.getRowCount(),
+                isWholeKey ? "are" : "have",
+                isWholeKey ? "" : " in part " + part.getKey(),
+                isWholeKey ? "column" : "that part of",
+                shortenName(build.keyColumn()));
+      }
     }
-    return "%d of %d keys are whole numbers in floating-point notation, such as 1001.0 or 1.2E+15, so a lookup of their digits finds nothing; export column '%s' as an integer or as text"
-        .formatted(
-            keys.getCount(FormCounts.INTEGER_AS_FLOAT),
-            keys.getRowCount(),
-            shortenName(build.keyColumn()));
+    return null;
+  }
+
+  private static @Nullable String findKeyDifference(Version reference, BuildDescription build) {
+    Map<String, FormCounts> newParts = FormCounts.splitKeyParts(build.keyFormCounts());
+    for (var part :
+        FormCounts.splitKeyParts(reference.publication.build().keyFormCounts()).entrySet()) {
+      FormCounts after = newParts.getOrDefault(part.getKey(), FormCounts.UNKNOWN);
+      if (hasKeyFormChanged(reference, part.getValue(), after)) {
+        String subject =
+            part.getKey().isEmpty() ? "the key" : "part " + part.getKey() + " of the key";
+        return describeTypeChange(subject, reference, part.getValue(), after);
+      }
+    }
+    return null;
   }
 
   /** Compares the keys' text, not their declared type, because readers look up the text. */
-  private static @Nullable String findKeyDifference(
-      Version reference, FormCounts before, FormCounts after) {
+  private static boolean hasKeyFormChanged(Version reference, FormCounts before, FormCounts after) {
     for (String form : before.countsByForm().keySet()) {
       double fraction = before.getFraction(form);
       boolean isCommon =
@@ -97,12 +116,10 @@ final class BuildComparison {
           && after.isKnown()
           && after.getFraction(form)
               < fraction * reference.table.getPolicy().minRecordCountRatio()) {
-        return describeTypeChange("the key", reference, before, after);
+        return true;
       }
     }
-    return hasBecomeFractional(before, after)
-        ? describeTypeChange("the key", reference, before, after)
-        : null;
+    return hasBecomeFractional(before, after);
   }
 
   /** One row is enough, because some writers convert only large or round numbers. */

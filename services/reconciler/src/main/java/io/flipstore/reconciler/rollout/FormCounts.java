@@ -12,6 +12,25 @@ record FormCounts(Map<String, Long> countsByForm) {
   static final String FRACTIONAL = "fractional";
   static final String INTEGER_AS_FLOAT = "integer_as_float";
 
+  static final FormCounts UNKNOWN = new FormCounts(Map.of());
+
+  /**
+   * Returns the counts of each part of a key by its number, which precedes the forms of a joined
+   * key, as in {@code 2.integer}. The only part of another key has an empty number.
+   */
+  static Map<String, FormCounts> splitKeyParts(Map<String, Long> keyFormCounts) {
+    Map<String, FormCounts> countsByPart = new TreeMap<>();
+    keyFormCounts.forEach((name, count) -> {
+      int dotIndex = name.indexOf('.');
+      countsByPart
+          .computeIfAbsent(
+              name.substring(0, Math.max(0, dotIndex)), _ -> new FormCounts(new TreeMap<>()))
+          .countsByForm()
+          .put(name.substring(dotIndex + 1), count);
+    });
+    return countsByPart;
+  }
+
   boolean isKnown() {
     return !countsByForm.isEmpty();
   }

@@ -1,6 +1,7 @@
 package io.flipstore.cli.build;
 
 import io.flipstore.cli.UsageException;
+import io.flipstore.input.CharacterEscapes;
 import io.flipstore.input.CsvEscape;
 import io.flipstore.input.CsvSettings;
 import io.flipstore.input.InputFormat;
@@ -17,7 +18,6 @@ import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class InputOptions {
   @Option(
       names = "--key-separator",
       paramLabel = "TEXT",
-      description = "Joins several --key columns. Default: a colon.")
+      description = "Joins several --key columns: text, \\t or \\xHH. Default: a colon.")
   private @Nullable String keySeparator;
 
   @Option(
@@ -168,14 +168,9 @@ public final class InputOptions {
   }
 
   private static Character parseDelimiter(String text) {
-    if (text.length() == 1) {
-      return text.charAt(0);
-    }
-    if (text.equals("\\t") || text.equals("tab")) {
-      return '\t';
-    }
-    if (text.matches("\\\\x\\p{XDigit}{2}")) {
-      return (char) HexFormat.fromHexDigits(text.substring(2));
+    String character = text.equals("tab") ? "\t" : CharacterEscapes.decodeEscape(text);
+    if (character.length() == 1) {
+      return character.charAt(0);
     }
     throw new IllegalArgumentException(
         "Invalid --delimiter '" + text + "': expected one character, \\t or \\xHH");

@@ -76,6 +76,8 @@ no threshold separates them. A build now stores the files that it read, and the 
 The record made three guesses redundant: the names of hours, which took 74 lines to exempt a rewritten `2027-01-08_00.csv`; parts that are newer than `_SUCCESS`; and the hour within which
 a counted series had to be written. Four patterns for the position of a part number became "any number in the name", and the exemption of a later Redshift manifest went too.
 
+Two of those three were not redundant before a table's first build, and [are back](bugs/first-build-accepts-failed-rerun.md).
+
 The rule that the highest parts must not be an hour older than the others stays, for files that no build has read. Without it, a first build would accept what 0.4.0 refused, and so would a
 build after a day whose export was never built. It still refuses a slow first writer, and now also a first build of hourly files whose first hour was rewritten last. Both need the option.
 

@@ -4,6 +4,7 @@ import io.flipstore.input.InputException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -14,7 +15,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Refuses the numbered files of one directory if they show a missing part or two exports. */
+/** Refuses the numbered files of one directory if they show a missing part or two runs. */
 final class PartNumberChecks {
   private static final Pattern NUMBERED_NAME = Pattern.compile("(\\D*)(\\d{1,18})(?!\\d)(.*)");
   // MapReduce and RDDs write a file for every task, even an empty one.
@@ -103,6 +104,37 @@ final class PartNumberChecks {
       if (hasExactCount || (!isCommitted(series) && !isCopy && (hasCount || !isPartition))) {
         checkNoGap(series, hasExactCount);
       }
+      if (HADOOP_NAME.matcher(firstName).matches()) {
+        checkNotPartlyOverwritten(
+            series.values().stream().filter(part -> selectedNames.contains(part.name())).toList());
+      }
+    }
+  }
+
+  /**
+   * A rerun that fails replaces some of the parts that the previous marker commits. Unlike the
+   * record of an earlier build, the marker shows that before a table's first build too.
+   */
+  private void checkNotPartlyOverwritten(List<Part> parts) throws InputException {
+    // A copy writes the marker and the parts in any order, but without an idle hour.
+    if (successTime.isEmpty()
+        || parts.stream()
+            .anyMatch(part ->
+                !isCommitted(part)
+                    && !successTime.get().plus(MAX_COPY_DELAY).isBefore(part.time()))) {
+      return;
+    }
+    Optional<Part> stalePart =
+        parts.stream().dropWhile(this::isCommitted).filter(this::isCommitted).findFirst();
+    if (stalePart.isPresent()) {
+      throw new InputException(
+          input
+              + ": "
+              + directory
+              + stalePart.get().name()
+              + " may be left from an earlier export: a part with a lower number is over an hour newer than it and than _SUCCESS. Rerun the job or, if its output is complete, touch "
+              + directory
+              + DirectoryChecks.SUCCESS_MARKER);
     }
   }
 

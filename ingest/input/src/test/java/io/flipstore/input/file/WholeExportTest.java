@@ -121,6 +121,15 @@ class WholeExportTest {
   }
 
   @Test
+  @ExpectedToFail("Without a record, parts that are under an hour apart count as one run")
+  void firstBuildRefusesCountedPartsOfTwoRunsWithinAnHour() throws IOException {
+    createFiles(today.minus(Duration.ofMinutes(40)), "a/users-00000-of-00002");
+    createFiles(today, "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
+
+    assertPrefixRefused("a/users-", "failed or is still running");
+  }
+
+  @Test
   void refusesCountedPartsOfTwoRunsWithinAnHour() throws IOException {
     createFiles(
         today.minus(Duration.ofMinutes(40)), "a/users-00000-of-00002", "a/users-00001-of-00002");
@@ -240,6 +249,27 @@ class WholeExportTest {
   }
 
   @Test
+  void outdatedOrInvalidManifestDoesNotExcuseOlderParts() throws IOException {
+    createFiles(yesterday, "a/venue_0001_part_00");
+    createFiles(today, "a/venue_0000_part_00");
+    createManifest(yesterday, "a/venue_manifest", "venue_0000_part_00", "venue_0001_part_00");
+    assertRefused("a", "and all later parts");
+
+    createFiles(today, "a/venue_manifest");
+    assertRefused("a", "and all later parts");
+  }
+
+  @Test
+  @ExpectedToFail("The check of the parts' ages does not read the manifest")
+  void acceptsSlowFirstWriterThatALaterManifestLists() throws IOException {
+    createFiles(yesterday, "a/venue_0001_part_00");
+    createFiles(today, "a/venue_0000_part_00");
+    createManifest(today, "a/venue_manifest", "venue_0000_part_00", "venue_0001_part_00");
+
+    assertFileCount("a", 2);
+  }
+
+  @Test
   void manifestRefusesPartThatItOmits() throws IOException {
     createFiles(today, "a/venue_0000_part_00", "a/venue_0001_part_00");
     createManifest(today, "a/venue_manifest", "venue_0000_part_00");
@@ -275,9 +305,19 @@ class WholeExportTest {
   }
 
   @Test
+  void firstBuildRefusesPartlyOverwrittenExportUntilMarkerIsUpdated() throws IOException {
+    createFiles(yesterday, "a/part-00001.csv", "a/_SUCCESS", "b/part-00000.csv", "b/_SUCCESS");
+    createFiles(today, "a/part-00000.csv", "a/part-00002.csv", "b/part-00001.csv");
+
+    assertRefused("a", "part-00001.csv may be left from an earlier export");
+    assertFileCount("b", 2);
+    createFiles(today, "a/_SUCCESS");
+    assertFileCount("a", 3);
+  }
+
+  @Test
   void refusesPartlyOverwrittenExportButNotAppendedPart() throws IOException {
-    createFiles(
-        yesterday, "a/part-00000.csv", "a/part-00001.csv", "a/part-00002.csv", "a/_SUCCESS");
+    createFiles(yesterday, "a/part-00000.csv", "a/part-00001.csv", "a/part-00002.csv");
     recordBuild("a");
     createFiles(today, "a/part-00003.csv");
     assertFileCount("a", 4);
@@ -358,6 +398,15 @@ class WholeExportTest {
     createFiles(yesterday, "a/users_20270108_" + second + ".csv");
 
     assertRefused("a", "and all later parts");
+  }
+
+  @Test
+  void refusesManyStalePartsAfterDate() throws IOException {
+    for (int number = 0; number <= 24; number++) {
+      createFiles(number < 2 ? today : yesterday, "a/users_20270108_%02d.csv".formatted(number));
+    }
+
+    assertRefused("a", "users_20270108_02.csv and all later parts");
   }
 
   @Test
@@ -495,6 +544,15 @@ class WholeExportTest {
     createFiles(today, "a/part-00000", "a/part-00001");
 
     assertRefused("a", "failed or is still running");
+  }
+
+  @Test
+  @ExpectedToFail("A job that appends the last part leaves the same files")
+  void firstBuildRefusesFailedRerunThatReplacedOnlyItsLastPart() throws IOException {
+    createFiles(yesterday, "a/part-00000", "a/_SUCCESS");
+    createFiles(today, "a/part-00001");
+
+    assertRefused("a", "earlier export");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.flipstore.format.FileHandle;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BlobDownload;
+import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
@@ -19,6 +20,7 @@ import io.flipstore.protocol.routing.SuppressionListId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -97,6 +99,32 @@ class BuildCopierTest {
     assertThat(readVerifiedCopy(next).partitions())
         .map(partition -> partition.hasPatch())
         .containsExactly(false, false, false, true);
+  }
+
+  @Test
+  void flippedBitOfTheBaseNeverReachesTheCopy() throws IOException {
+    copyBuild(base);
+    String baseKey = getFileKey(base, 2);
+    byte[] intact = target.get(baseKey).orElseThrow();
+    int sampleCount = 16;
+    List<Integer> patchedCounts = new ArrayList<>();
+    for (int sample = 0; sample < sampleCount; sample++) {
+      byte[] damaged = intact.clone();
+      damaged[(int) ((long) intact.length * sample / sampleCount)] ^= 1;
+      target.put(baseKey, damaged);
+      for (BlobInfo object : target.list(BucketLayout.getBuildPrefix(TABLE, next.buildId()))) {
+        target.delete(object.key());
+      }
+
+      patchedCounts.add(copyBuild(next).patchedCount());
+
+      assertThat(target.get(getFileKey(next, 2)).orElseThrow())
+          .isEqualTo(source.get(getFileKey(next, 2)).orElseThrow());
+    }
+    // A bit in bytes that the patch replaces needs no full file.
+    assertThat(patchedCounts)
+        .contains(PARTITION_COUNT - 1)
+        .isSubsetOf(PARTITION_COUNT - 1, PARTITION_COUNT);
   }
 
   @Test

@@ -37,14 +37,23 @@ public final class ResidentData implements AutoCloseable {
     }
   }
 
+  @FunctionalInterface
+  interface PageSource {
+    MemorySegment reservePages(long sizeBytes, Arena arena) throws IOException;
+  }
+
   private final Arena arena = Arena.ofShared();
   private final Kind kind;
   private final MemorySegment memory;
   private volatile boolean isClosed;
 
   public ResidentData(Kind kind, PartitionIndex index) throws IOException {
+    this(kind, kind.getSizeBytes(index), Libc::reservePages);
+  }
+
+  ResidentData(Kind kind, long sizeBytes, PageSource pages) throws IOException {
     this.kind = kind;
-    memory = Libc.reservePages(kind.getSizeBytes(index), arena);
+    memory = pages.reservePages(sizeBytes, arena);
     try {
       Libc.commitPages(memory);
     } catch (IOException e) {

@@ -2,10 +2,17 @@ package io.flipstore.server.lookup.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.adminapi.heartbeat.TrafficReport;
+import io.flipstore.adminapi.heartbeat.TrafficReport.HotKey;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
+import io.flipstore.format.suppression.SuppressionList;
+import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.objectstore.SuppressionEditor;
+import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -36,6 +43,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +91,11 @@ class CallerAdmissionTest {
             SPEC.buildId(),
             0,
             new OpenPartition.Access(new Disk(0), false, false, DescriptorCache.PROCESS_CACHE));
+    serveTable(SuppressionList.EMPTY);
+    channel.pipeline().addLast(new Connection(channel, shared, worker));
+  }
+
+  private void serveTable(SuppressionList list) {
     shared.catalog =
         new Catalog(
             List.of(
@@ -95,9 +108,9 @@ class CallerAdmissionTest {
                     Map.of(0, partition),
                     Long.MAX_VALUE,
                     0,
-                    false)),
+                    false,
+                    list)),
             null);
-    channel.pipeline().addLast(new Connection(channel, shared, worker));
   }
 
   @AfterEach
@@ -165,6 +178,36 @@ class CallerAdmissionTest {
     sendLookups(5, 12_345);
     assertThat(runningReads).hasSize(3);
     assertThat(readReplies()).containsExactly(ErrorCode.RATE_LIMITED, ErrorCode.RATE_LIMITED);
+  }
+
+  @Test
+  void suppressedKeyIsCountedButNotReportedAsHot() throws IOException {
+    sendHello("gateway");
+    sendLookups(20, 0);
+    completeReads();
+    assertThat(drainTrafficReport().hotKeys()).extracting(HotKey::key).containsExactly(KEY);
+    readReplies();
+
+    serveTable(createList(KEY));
+    sendLookups(20, 0);
+
+    assertThat(readReplies()).hasSize(20).containsOnly(FrameType.ABSENT);
+    TrafficReport report = drainTrafficReport();
+    assertThat(report.tables()).containsEntry("table", 20L);
+    assertThat(report.hotKeys()).isEmpty();
+  }
+
+  private static SuppressionList createList(byte[] key) throws IOException {
+    SuppressionStore store = new SuppressionStore(new InMemoryBlobStore(), "table");
+    return store.readList(
+        new SuppressionEditor(store)
+            .uploadChange(SuppressionListId.NONE, keys -> keys.accept(key), false)
+            .digest());
+  }
+
+  private TrafficReport drainTrafficReport() {
+    worker.startBatchLookups(); // Flushes the loop's counts.
+    return Objects.requireNonNull(shared.traffic.drainReport(nowNanos));
   }
 
   private static long getCallerId(String token) {

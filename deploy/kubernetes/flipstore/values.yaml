@@ -29,6 +29,7 @@ server:
   storageClassName: ""
   storage: 100Gi
   javaOptions: -Xmx4g
+  # Caches take what three quarters of the memory request leave beside the heap: here 2Gi.
   # A CPU limit would throttle lookups, so there is none.
   resources:
     requests: { cpu: 4, memory: 8Gi }

@@ -15,6 +15,8 @@ env:
     valueFrom: { fieldRef: { fieldPath: status.podIP } }
   - name: FLIPSTORE_JAVA_OPTIONS
     value: {{ (index . 1).javaOptions | quote }}
+  - name: FLIPSTORE_MEMORY_REQUEST
+    valueFrom: { resourceFieldRef: { resource: requests.memory } }
 resources: {{- toYaml (index . 1).resources | nindent 2 }}
 securityContext:
   runAsNonRoot: true

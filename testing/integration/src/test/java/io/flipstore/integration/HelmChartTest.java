@@ -102,6 +102,13 @@ class HelmChartTest {
       assertThat(pod.findValuesAsText("image"))
           .containsExactly(name.equals("fs-server-a") ? "next" : "flipstore");
     }
+    assertThat(getResource("StatefulSet", "fs-server-a").at("/spec/template/spec/containers/0/env"))
+        .anyMatch(variable ->
+            variable.path("name").asText().equals("FLIPSTORE_MEMORY_REQUEST")
+                && variable
+                    .at("/valueFrom/resourceFieldRef/resource")
+                    .asText()
+                    .equals("requests.memory"));
     JsonNode monitor = getResource("ServiceMonitor", "fs").required("spec");
     assertThat(monitor.at("/endpoints/0/tlsConfig/serverName").asText())
         .isEqualTo("metrics" + DOMAIN);

@@ -35,6 +35,7 @@ record LocalPod(
         .forEach(
             entry -> environment.put(entry.path("name").asText(), entry.path("value").asText()));
     environment.put("POD_NAME", name);
+    environment.replace("FLIPSTORE_MEMORY_REQUEST", Long.toString(8L << 30));
     environment.put("PATH", binDirectory + File.pathSeparator + System.getenv("PATH"));
     environment.merge(
         "FLIPSTORE_JAVA_OPTIONS",

@@ -97,7 +97,7 @@ public final class MemoryManager implements AutoCloseable {
     this(
         cache,
         catalog,
-        usedBytes -> SpareMemory.measureMemory().computeBudgetBytes(usedBytes),
+        SpareMemory.createBudgetFunction(),
         new ThreadPoolExecutor(
             0,
             1,

@@ -1,12 +1,15 @@
 package io.flipstore.server.lookup.memory;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.flipstore.runtime.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sample of the memory of the machine and of the container. Other processes lower it as they
@@ -23,6 +26,31 @@ record SpareMemory(
     long containerFreeBytes,
     long heapGrowthBytes) {
   private static final int RESERVE_DIVISOR = 4;
+  private static final String REQUEST_VARIABLE = "FLIPSTORE_MEMORY_REQUEST";
+
+  /** Returns a function from the bytes in caches to the bytes that this process may keep there. */
+  static LongUnaryOperator createBudgetFunction() {
+    long maxBytes =
+        computeRequestBudgetBytes(
+            System.getenv(REQUEST_VARIABLE), Runtime.getRuntime().maxMemory());
+    return usedBytes -> Math.min(maxBytes, measureMemory().computeBudgetBytes(usedBytes));
+  }
+
+  /**
+   * Returns the cache size that leaves a quarter of the {@code request}, the bytes that a scheduler
+   * has reserved for the process. Kubernetes evicts the pods that exceed theirs first.
+   */
+  static long computeRequestBudgetBytes(@Nullable String request, long maxHeapBytes) {
+    if (request == null) {
+      return Long.MAX_VALUE;
+    }
+    if (!request.matches("[0-9]{1,18}")) {
+      throw new ConfigurationException(
+          "%s must be a number of bytes, but is '%s'".formatted(REQUEST_VARIABLE, request));
+    }
+    long requestBytes = Long.parseLong(request);
+    return Math.max(0, requestBytes - requestBytes / RESERVE_DIVISOR - maxHeapBytes);
+  }
 
   static SpareMemory measureMemory() {
     List<String> lines;

@@ -2,6 +2,7 @@ package io.flipstore.server.lookup.memory;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
@@ -17,6 +18,7 @@ import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.disk.ResidentData;
 import io.flipstore.server.lookup.disk.ResidentData.Kind;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -143,6 +145,23 @@ class MemoryManagerTest {
   }
 
   @Test
+  void dataOfAFileThatLeavesTheCatalogIsClosed() throws IOException {
+    ServedVersion purged = createVersion("t", 1);
+    serveVersions(purged);
+    recordMisses(purged, MANY_READS, 0);
+    runRounds();
+    List<ResidentData> copies =
+        purged.partitions().values().stream().map(OpenPartition::findResidentData).toList();
+    MemorySegment destination = MemorySegment.ofArray(new byte[8]);
+    assertThat(copies).hasSize(PARTITION_COUNT).allMatch(data -> data.copyBlocks(0, destination));
+
+    serveVersions(createVersion("t", 2));
+    manager.runRound(nowNanos);
+
+    assertThat(copies).noneMatch(data -> data.copyBlocks(0, destination));
+  }
+
+  @Test
   void recordCacheGrowsForRepeatedReadsAndShrinksWithTheBudget() throws IOException {
     ServedVersion version = createVersion("t", 1);
     serveVersions(version);
@@ -181,6 +200,19 @@ class MemoryManagerTest {
         .as("a container on a full machine")
         .isZero();
     assertThat(SpareMemory.measureMemory().machineAvailableBytes()).isPositive();
+  }
+
+  @Test
+  void budgetKeepsTheProcessWithinItsMemoryRequest() {
+    assertThat(SpareMemory.computeRequestBudgetBytes(Long.toString(8 * GIB), 4 * GIB))
+        .isEqualTo(2 * GIB);
+    assertThat(SpareMemory.computeRequestBudgetBytes(Long.toString(8 * GIB), 16 * GIB)).isZero();
+    assertThat(SpareMemory.computeRequestBudgetBytes("0", GIB))
+        .as("a pod without a request")
+        .isZero();
+    assertThat(SpareMemory.computeRequestBudgetBytes(null, GIB)).isEqualTo(Long.MAX_VALUE);
+    assertThatThrownBy(() -> SpareMemory.computeRequestBudgetBytes("lots", GIB))
+        .hasMessageContaining("FLIPSTORE_MEMORY_REQUEST");
   }
 
   private void runRounds() {

@@ -40,4 +40,4 @@ Loading the filter's words for a whole batch, as for the record cache, would hid
 
 ## A failure of the promise check
 In one run of all 140 scenarios, `suppress-during-download` failed: `suppress --wait` exited with 1 and asked to be repeated, because the bucket had not recorded the new version. The scenario saturates the bucket's link at 3 Mbit/s.
-No answer was wrong. The message also starts with "No coordinator leader answered", which misleads. Neither is fixed.
+No answer was wrong. The message also starts with "No coordinator leader answered", which misleads. [Both are fixed](bugs/suppress-fails-on-slow-bucket.md).

@@ -18,6 +18,9 @@ public final class CoordinatorApi {
 
   public static final String LEADER_DETAIL = "leader_id";
 
+  /** The detail that marks an {@code unavailable} error as the leader's own. 0.4.0 omits it. */
+  public static final String IS_LEADER_DETAIL = "is_leader";
+
   /** The query parameter that is equal in all copies of one changing request. */
   public static final String REQUEST_ID_PARAMETER = "request_id";
 

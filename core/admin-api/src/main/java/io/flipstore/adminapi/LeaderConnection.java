@@ -182,6 +182,15 @@ final class LeaderConnection {
   }
 
   private static AdminException createUnavailableError(Map<String, Exception> failures) {
+    for (Map.Entry<String, Exception> failure : failures.entrySet()) {
+      if (failure.getValue() instanceof HttpException error
+          && error.getDetails().containsKey(CoordinatorApi.IS_LEADER_DETAIL)) {
+        return new AdminException(
+            Code.UNAVAILABLE,
+            "The leader, %s, could not complete the request: %s"
+                .formatted(failure.getKey(), error.getMessage()));
+      }
+    }
     return new AdminException(
         Code.UNAVAILABLE,
         failures.entrySet().stream()

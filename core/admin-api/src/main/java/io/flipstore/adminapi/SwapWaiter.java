@@ -92,7 +92,7 @@ public final class SwapWaiter {
         if (e.getCode() != AdminException.Code.UNAVAILABLE || !hasReceivedAnswer || isTimedOut()) {
           throw e;
         }
-        onWaitReason.accept("no coordinator leader answers");
+        onWaitReason.accept(String.valueOf(e.getMessage()));
       }
       long elapsedMillis = Duration.ofNanos(System.nanoTime() - firstCallNanos).toMillis();
       LeaderConnection.sleepBeforeRetry(

@@ -89,6 +89,24 @@ class LeaderConnectionTest {
   }
 
   @Test
+  void leaderThatCannotCompleteTheRequestIsNamed() throws IOException {
+    CoordinatorAddress leader =
+        startCoordinator(
+            "second",
+            _ -> {
+              throw new HttpException(
+                  503,
+                  "unavailable",
+                  "slow bucket",
+                  Map.of(CoordinatorApi.IS_LEADER_DETAIL, "true"));
+            });
+
+    assertThatThrownBy(
+            () -> sendRequest(createConnection(startFollower("first", "second"), leader)))
+        .hasMessage("The leader, second, could not complete the request: slow bucket");
+  }
+
+  @Test
   void olderFollowerIsSkipped() throws IOException {
     sendRequest(
         createConnection(startOlderRelease(CoordinatorRole.FOLLOWER), startLeader("leader")));

@@ -8,6 +8,7 @@ import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.coordinator.latency.HistoryReplica;
 import io.flipstore.runtime.NodeContext;
 import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.HttpService;
 import io.flipstore.runtime.http.ServiceClient;
 import java.util.Optional;
@@ -76,7 +77,9 @@ public final class ApiRouter {
             checkApiVersion(exchange);
             handler.handle(exchange);
           } catch (AdminException e) {
-            throw e.toHttpException();
+            throw leader.markLeaderError(e.toHttpException());
+          } catch (HttpException e) {
+            throw leader.markLeaderError(e);
           }
         });
   }

@@ -44,6 +44,18 @@ final class LeaderAccess {
     return roles.findTerm().orElseThrow(this::createNotLeaderError);
   }
 
+  /** Lets the caller tell a leader that cannot complete a request from a missing leader. */
+  HttpException markLeaderError(HttpException error) {
+    return AdminException.fromHttpException(error).getCode() == AdminException.Code.UNAVAILABLE
+            && roles.findTerm().isPresent()
+        ? new HttpException(
+            error.getStatus(),
+            error.getCode(),
+            String.valueOf(error.getMessage()),
+            Map.of(CoordinatorApi.IS_LEADER_DETAIL, "true"))
+        : error;
+  }
+
   /** Returns once the bucket records the state of {@code table}. An error names {@code effect}. */
   void confirmTable(String table, String effect) {
     requireTerm()

@@ -1,6 +1,7 @@
 package io.flipstore.coordinator.api;
 
 import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.SuppressionRequest;
 import io.flipstore.adminapi.status.SuppressionStatus;
 import io.flipstore.coordinator.bucket.SuppressionService;
@@ -56,7 +57,13 @@ final class SuppressionRoutes {
         .requireTerm()
         .recorder()
         .confirmServers("Table '%s' has the new list".formatted(table) + LeaderAccess.NOT_RECORDED);
-    leader.confirmTable(table, "has the new list");
+    leader
+        .requireTerm()
+        .recorder()
+        .confirmSequence(
+            table,
+            outcome.list().sequence(),
+            "Table '%s' has the new list".formatted(table) + LeaderAccess.NOT_RECORDED);
     return getStatus(table, outcome.list().sequence());
   }
 
@@ -66,10 +73,23 @@ final class SuppressionRoutes {
             .requireTerm()
             .loop()
             .callReconciler(reconciler -> reconciler.getSuppressionStatus(table, sequence));
-    if (status.waitReason() == null) {
-      // A restore from an older snapshot could serve a version without the list again.
-      leader.confirmTable(table, "serves only versions with the list");
+    if (sequence <= 0 || status.waitReason() != null) {
+      return status;
     }
-    return status;
+    // Servers have reported the keys for as long as they served a version without the list.
+    leader.requireTerm().traffic().eraseKeys(table);
+    try {
+      // A restore from an older snapshot could serve a version without the list again.
+      leader
+          .requireTerm()
+          .recorder()
+          .confirmSequence(
+              table,
+              sequence,
+              "the servers have the list, but the bucket has not recorded that yet");
+      return status;
+    } catch (AdminException e) {
+      return status.withWaitReason(String.valueOf(e.getMessage()));
+    }
   }
 }

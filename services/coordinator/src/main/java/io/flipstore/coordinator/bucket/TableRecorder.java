@@ -38,6 +38,12 @@ public final class TableRecorder {
   /** A longer gap between two timeouts ends a series of retries. */
   private static final Duration MAX_TIMEOUT_GAP = Duration.ofSeconds(4);
 
+  private record Fact(String table, String failureSummary) {}
+
+  /** The first transaction at which a {@link Fact} was known to hold for {@code sequence}. */
+  private record Observation(long sequence, long zxid) {}
+
+  private final Map<Fact, Observation> observationsByFact = new ConcurrentHashMap<>();
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(TableRecorder.class));
   private final Map<String, SnapshotWriter<TableRecord>> writersByTable = new ConcurrentHashMap<>();
@@ -85,6 +91,20 @@ public final class TableRecorder {
     if (loop.getCommittedState().tables().stream().anyMatch(known -> known.name().equals(table))) {
       waitUntilRecorded(getWriter(table), zxid, failureSummary);
     }
+  }
+
+  /**
+   * Like {@link #confirmTable}, for a fact that stays true, and that implies the same fact for each
+   * lower {@code sequence}. A repeated call does not wait for changes since the first one, with
+   * which a slow bucket may not catch up during a swap. {@code failureSummary} identifies the fact.
+   */
+  public void confirmSequence(String table, long sequence, String failureSummary) {
+    Observation observation =
+        observationsByFact.merge(
+            new Fact(table, failureSummary),
+            new Observation(sequence, commitState()),
+            (first, current) -> first.sequence() >= current.sequence() ? first : current);
+    waitUntilRecorded(getWriter(table), observation.zxid(), failureSummary);
   }
 
   /** Like {@link #confirmTable}, for the list of servers. */

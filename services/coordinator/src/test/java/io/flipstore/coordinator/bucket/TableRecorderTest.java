@@ -113,6 +113,25 @@ class TableRecorderTest {
   }
 
   @Test
+  void repeatedConfirmationOfASequenceIgnoresLaterChanges() {
+    try (RunningLoop term =
+        new RunningLoop(createState(createTable(false, TablePolicy.DEFAULTS)))) {
+      term.loop.checkRecordedVersions(List.of());
+      TableRecorder recorder = new TableRecorder(term.loop, witness);
+      ThrowingRunnable confirmation = () -> recorder.confirmSequence(TABLE, 1, "No list");
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(confirmation);
+      store.isDown = true;
+      term.loop.runCommand(reconciler -> reconciler.setFrozen(TABLE, true));
+
+      recorder.confirmSequence(TABLE, 1, "No list");
+      assertThatThrownBy(() -> recorder.confirmSequence(TABLE, 1, "Another fact"))
+          .hasMessageStartingWith("Another fact");
+      assertThatThrownBy(() -> recorder.confirmSequence(TABLE, 2, "No list"))
+          .hasMessageStartingWith("No list");
+    }
+  }
+
+  @Test
   void commandWithoutAnEffectNeedsNoWriteAndTheNextSnapshotHasItsId() throws IOException {
     try (RunningLoop term =
         new RunningLoop(createState(createTable(false, TablePolicy.DEFAULTS)))) {

@@ -100,15 +100,20 @@ public final class Suppressions {
           AdminException.Code.NOT_FOUND,
           "Table '%s' has no suppression list with sequence %d".formatted(table.name, sequence));
     }
+    String keyColumn =
+        table.getVersions().isEmpty()
+            ? null
+            : table.getVersions().getLast().publication.build().keyColumn();
     if (sequence <= 0) {
-      return new SuppressionStatus(list, null, List.of());
+      return new SuppressionStatus(list, null, List.of(), keyColumn);
     }
     Map.Entry<Long, Withdrawal> withdrawal = getWithdrawals(table).ceilingEntry(sequence);
     if (withdrawal == null) {
-      return new SuppressionStatus(list, describeWait(table.getDataset()), List.of());
+      return new SuppressionStatus(list, describeWait(table.getDataset()), List.of(), keyColumn);
     }
     List<String> ids = withdrawal.getValue().getPendingServerIds(cluster);
-    return new SuppressionStatus(list, ids.isEmpty() ? null : describePendingServers(ids), ids);
+    return new SuppressionStatus(
+        list, ids.isEmpty() ? null : describePendingServers(ids), ids, keyColumn);
   }
 
   private void publishLiveBuilds(Dataset dataset, @Nullable DatasetVersion downloading) {

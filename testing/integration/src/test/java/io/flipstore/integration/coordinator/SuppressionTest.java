@@ -1,14 +1,20 @@
 package io.flipstore.integration.coordinator;
 
 import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.SuppressionRequest;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.localcluster.NodeRole;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs {@code suppress} and {@code unsuppress} against a cluster of real processes. */
 class SuppressionTest {
   private static final String COORDINATOR = "coordinator-0";
+  private static final String BLOB_SERVICE = "blob-service";
   private static final List<String> KEYS = List.of("alice", "bob", "carol");
 
   @RegisterExtension
@@ -42,7 +49,10 @@ class SuppressionTest {
     String staleBuildId = buildTable("people", "3");
     assertThat(readPresentKeys("people")).isEqualTo(KEYS); // This fills the record caches.
 
+    prepareWait().untilAsserted(() -> assertThat(readHotKeys("people")).contains("alice"));
+
     assertThat(runCommand("suppress people alice --wait")).contains("1 key is suppressed");
+    assertThat(runCommand("top --by key")).doesNotContain("alice");
     assertThat(readPresentKeys("people")).containsExactly("bob", "carol");
     assertThat(runCommand("versions people"))
         .contains("suppression", "Suppressed keys in table people: 1");
@@ -97,9 +107,20 @@ class SuppressionTest {
         .contains("Unknown table");
     assertThat(CLUSTER.runInProcess("suppress orders", "").assertExitCode(2).stderr())
         .contains("0 bytes");
+    Path keysFile = Files.writeString(directory.resolve("keys.csv"), "key\nnobody\n");
+    assertThat(
+            CLUSTER
+                .runInProcess("suppress orders --keys-file", keysFile)
+                .assertExitCode(1)
+                .stderr())
+        .contains("--header");
+    assertThat(runCommand("unsuppress orders --header --keys-file", keysFile)).contains("1 key is");
     LocalCluster nodes = CLUSTER.getLocalCluster();
-    assertThatThrownBy(
-            () -> postRequest(new ServiceClient(nodes.loadConfiguration()), Map.of("key", "alice")))
+    assertThatThrownBy(() ->
+            postRequest(
+                new ServiceClient(nodes.loadConfiguration()),
+                "orders/suppress",
+                Map.of("key", "alice")))
         .hasMessageContaining("1 to 10000 elements in keys");
 
     String token =
@@ -113,14 +134,54 @@ class SuppressionTest {
         new ServiceClient(nodes.loadConfiguration().withSetting("token_file", tokenFile));
     prepareWait()
         .untilAsserted(() ->
-            assertThatThrownBy(() -> postRequest(publisher, Map.of("keys", KEYS)))
+            assertThatThrownBy(
+                    () -> postRequest(publisher, "orders/suppress", Map.of("keys", KEYS)))
                 .hasMessageContaining("does not have the admin right"));
     assertThat(readPresentKeys("orders")).isEqualTo(KEYS);
   }
 
-  private static void postRequest(ServiceClient client, Object body) throws IOException {
+  @Test
+  void slowBucketOnlyDelaysTheWait() throws Exception {
+    pushTable("visits", "1");
+    LocalCluster nodes = CLUSTER.getLocalCluster();
+    CoordinatorClient client = CoordinatorClient.create(nodes.loadConfiguration());
+    // A paused server keeps the response from confirming that the list is in effect.
+    String serverId = nodes.getNodes(NodeRole.SERVER).getFirst().id();
+    nodes.pauseNode(serverId);
+    try {
+      client.changeSuppressionList(
+          "visits", SuppressionRequest.fromKeys(List.of("alice".getBytes(UTF_8))), false);
+    } finally {
+      nodes.resumeNode(serverId);
+    }
+    prepareWait().until(() -> client.getTableStatus("visits").suppression().waitReason() == null);
+    prepareWait().untilAsserted(() -> assertThat(readHotKeys("visits")).contains("visits"));
+
+    nodes.pauseNode(BLOB_SERVICE);
+    try {
+      // The table's record changes, and the bucket does not store it.
+      ServiceClient admin = new ServiceClient(nodes.loadConfiguration());
+      assertThatThrownBy(() -> postRequest(admin, "visits/freeze", Map.of()))
+          .isInstanceOfSatisfying(
+              HttpException.class,
+              error -> assertThat(error.getDetails()).containsKey(CoordinatorApi.IS_LEADER_DETAIL));
+      prepareWait()
+          .untilAsserted(() ->
+              assertThat(client.getSuppressionStatus("visits", 1).waitReason())
+                  .contains("the bucket has not recorded"));
+      assertThat(client.getSuppressionStatus("visits", 0).waitReason()).isNull();
+      // Servers report a key until the list is in effect, so its status erases the table's keys.
+      assertThat(runCommand("top --by key")).doesNotContain("visits");
+    } finally {
+      nodes.resumeNode(BLOB_SERVICE);
+    }
+    prepareWait().until(() -> client.getSuppressionStatus("visits", 1).waitReason() == null);
+  }
+
+  private static void postRequest(ServiceClient client, String path, Object body)
+      throws IOException {
     String address = CLUSTER.getLocalCluster().getNode(COORDINATOR).getHttpAddress();
-    client.sendRequest("POST", address, "/v1/tables/orders/suppress", body, Duration.ofSeconds(30));
+    client.sendRequest("POST", address, "/v1/tables/" + path, body, Duration.ofSeconds(30));
   }
 
   private static void restoreCoordinatorAfterLossOfList(String table) throws Exception {
@@ -160,6 +221,16 @@ class SuppressionTest {
   private static Path writeRows(String suffix) throws IOException {
     return CLUSTER.writeCsv(
         Map.of("alice", "a" + suffix, "bob", "b" + suffix, "carol", "c" + suffix));
+  }
+
+  /** Looks all keys up often enough to be sampled, and returns the output of {@code top}. */
+  private static String readHotKeys(String table) {
+    try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
+      for (int round = 0; round < 20; round++) {
+        KEYS.forEach(key -> client.get(table, key));
+      }
+    }
+    return runCommand("top --by key");
   }
 
   private static List<String> readPresentKeys(String table) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one key from each line. A misread key would stay visible unnoticed, so a line that may not
@@ -26,6 +27,12 @@ final class KeysFile {
     VERBATIM,
     BASE64
   }
+
+  /**
+   * @param isPresent whether the first line is to be skipped
+   * @param keyColumn the name that a header would most likely have, if it is known
+   */
+  record Header(boolean isPresent, @Nullable String keyColumn) {}
 
   private record Check(Predicate<String> condition, String problem) {
     Check(String regex, String problem) {
@@ -58,17 +65,20 @@ final class KeysFile {
   private final List<byte[]> keys = new ArrayList<>();
   private final String fileName;
   private final Syntax syntax;
+  private final Header header;
   private long lineNumber = 1;
+  private boolean isFirstLine = true;
 
-  private KeysFile(String fileName, Syntax syntax) {
+  private KeysFile(String fileName, Syntax syntax, Header header) {
+    this.header = header;
     this.fileName = fileName;
     this.syntax = syntax;
   }
 
   /** Accepts LF, CRLF and CR, and skips empty lines and byte-order marks. No error quotes a key. */
-  static List<byte[]> readKeys(InputStream input, String fileName, Syntax syntax)
+  static List<byte[]> readKeys(InputStream input, String fileName, Syntax syntax, Header header)
       throws IOException {
-    KeysFile file = new KeysFile(fileName, syntax);
+    KeysFile file = new KeysFile(fileName, syntax, header);
     file.readLines(input);
     if (file.keys.isEmpty()) {
       throw new IOException(fileName + " has no keys");
@@ -97,7 +107,7 @@ final class KeysFile {
 
   private void addLine(ByteBuffer line) throws IOException {
     String text = decodeLine(line.flip());
-    if (!text.isEmpty()) {
+    if (!text.isEmpty() && !skipHeader(text)) {
       if (keys.size() == SuppressionManifest.MAX_KEY_COUNT) {
         throw createError("exceeds the limit of " + keys.size() + " suppressed keys in a table");
       }
@@ -113,6 +123,21 @@ final class KeysFile {
     }
     line.clear();
     lineNumber++;
+  }
+
+  /** Returns whether {@code text} is the declared header, and refuses an undeclared one. */
+  private boolean skipHeader(String text) throws IOException {
+    if (!isFirstLine) {
+      return false;
+    }
+    isFirstLine = false;
+    if (!header.isPresent()
+        && syntax != Syntax.VERBATIM
+        && text.replace("\"", "").equalsIgnoreCase(header.keyColumn())) {
+      throw createError(
+          "is the name of the table's key column. Pass --header to skip it, or --verbatim if it is a key");
+    }
+    return header.isPresent();
   }
 
   private String decodeLine(ByteBuffer line) throws IOException {

@@ -40,7 +40,7 @@ final class SuppressCommand extends SuppressionCommand {
               .count();
       if (absentCount > 0) {
         output.printProgress(
-            "Warning: %d of %d %s absent from the live version. Unless they were suppressed or deleted before, check their spelling"
+            "Warning: %d of %d %s absent from the live version. Unless they were suppressed or deleted before, check their spelling, and that a file with a header line has --header"
                 .formatted(
                     absentCount,
                     sampleSize,

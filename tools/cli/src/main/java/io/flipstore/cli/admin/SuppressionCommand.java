@@ -47,6 +47,9 @@ abstract class SuppressionCommand extends TableCommand {
       description = "A UTF-8 file with one key on each line; - is standard input.")
   private @Nullable Path keysFile;
 
+  @Option(names = "--header", description = "Skip the first line of --keys-file.")
+  private boolean hasHeader;
+
   @Option(names = "--base64", description = "Take keys in Base64.")
   private boolean isBase64;
 
@@ -68,9 +71,12 @@ abstract class SuppressionCommand extends TableCommand {
 
   @Override
   final void runCommand(CoordinatorClient client) throws IOException {
-    List<byte[]> keys = readKeys();
+    List<byte[]> keys = decodeArguments();
     // Refuses an unknown table or a missing right before any key is sent.
-    SuppressionListId base = client.getSuppressionStatus(table.getName(), 0).list();
+    SuppressionStatus base = client.getSuppressionStatus(table.getName(), 0);
+    if (keysFile != null) {
+      keys.addAll(readKeysFile(keysFile, new KeysFile.Header(hasHeader, base.keyColumn())));
+    }
     checkKeys(keys);
     boolean fitsRequest =
         keys.size() <= SuppressionRequest.MAX_KEY_COUNT
@@ -79,7 +85,7 @@ abstract class SuppressionCommand extends TableCommand {
         fitsRequest
             ? client.changeSuppressionList(
                 table.getName(), SuppressionRequest.fromKeys(keys), isRemoval())
-            : uploadList(client, base, keys);
+            : uploadList(client, base.list(), keys);
     String waitReason = waits ? waitForServers(client, status.list().sequence()) : null;
     if (waits && waitReason == null) {
       SwapWaiter.waitForClientCaches();
@@ -149,22 +155,24 @@ abstract class SuppressionCommand extends TableCommand {
     }
   }
 
-  private List<byte[]> readKeys() throws IOException {
+  private List<byte[]> decodeArguments() {
     if (arguments.isEmpty() && keysFile == null) {
       throw new UsageException("Pass keys or --keys-file");
     }
-    List<byte[]> keys = new ArrayList<>(arguments.stream().map(this::decodeArgument).toList());
-    if (keysFile != null) {
-      KeysFile.Syntax syntax =
-          isBase64
-              ? KeysFile.Syntax.BASE64
-              : isVerbatim ? KeysFile.Syntax.VERBATIM : KeysFile.Syntax.TEXT;
-      try (InputStream input =
-          keysFile.toString().equals("-") ? System.in : Files.newInputStream(keysFile)) {
-        keys.addAll(KeysFile.readKeys(input, keysFile.toString(), syntax));
-      }
+    if (hasHeader && keysFile == null) {
+      throw new UsageException("--header needs --keys-file");
     }
-    return keys;
+    return new ArrayList<>(arguments.stream().map(this::decodeArgument).toList());
+  }
+
+  private List<byte[]> readKeysFile(Path file, KeysFile.Header header) throws IOException {
+    KeysFile.Syntax syntax =
+        isBase64
+            ? KeysFile.Syntax.BASE64
+            : isVerbatim ? KeysFile.Syntax.VERBATIM : KeysFile.Syntax.TEXT;
+    try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+      return KeysFile.readKeys(input, file.toString(), syntax, header);
+    }
   }
 
   private byte[] decodeArgument(String argument) {

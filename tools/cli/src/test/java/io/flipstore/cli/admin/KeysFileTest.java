@@ -81,7 +81,25 @@ class KeysFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"cookie", "\ufeffCookie", "\n\"COOKIE\""})
+  void refusesTheKeyColumnAsFirstLineUnlessItIsDeclared(String header) throws IOException {
+    byte[] content = (header + "\r\ncookie\r\n").getBytes(UTF_8);
+    assertThatThrownBy(() -> readKeys(content, Syntax.TEXT)).hasMessageContaining("--header");
+    assertThat(readKeys(content, Syntax.VERBATIM)).hasSize(2);
+    assertThat(readKeys(content, Syntax.TEXT, true)).containsExactly("cookie".getBytes(UTF_8));
+  }
+
   private static List<byte[]> readKeys(byte[] content, Syntax syntax) throws IOException {
-    return KeysFile.readKeys(new ByteArrayInputStream(content), "keys.txt", syntax);
+    return readKeys(content, syntax, false);
+  }
+
+  private static List<byte[]> readKeys(byte[] content, Syntax syntax, boolean hasHeader)
+      throws IOException {
+    return KeysFile.readKeys(
+        new ByteArrayInputStream(content),
+        "keys.txt",
+        syntax,
+        new KeysFile.Header(hasHeader, "cookie"));
   }
 }

@@ -17,7 +17,10 @@ import io.flipstore.promisecheck.load.Load;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Failures of coordinators and their disks. */
+/**
+ * Failover and restore lose no publish, drop, freeze or policy. A zone's last copy is repaired at
+ * once.
+ */
 record CoordinatorScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(
       groupsPerZone = {1, 2},

@@ -15,7 +15,10 @@ import io.flipstore.promisecheck.load.Load;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Failed, missing and small disks of a server that has several. */
+/**
+ * If one of several disks fails, only its partitions are lost. A purge waits for an unmounted disk,
+ * and a partition that fits on no disk is refused.
+ */
 record DiskScenarios(Cluster cluster, Operator operator, Load load) {
   /** The gateway reaches only the server with the failed disk, so its answers show the repair. */
   @Scenario(confinesGateways = true, settings = "lookup.cache_size=0")

@@ -27,7 +27,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Most lookups are for a few keys, so the clients' caches answer them. */
+/**
+ * Most lookups are for a few keys, so the clients' caches answer them. Cached answers outlast no
+ * flip, deadline, drop or revocation, and reach no other token.
+ */
 record HotKeyScenarios(Cluster cluster, Operator operator, Load load) {
   private static final String HIT_METRIC = "flipstore_gateway_cache_hits_total";
 

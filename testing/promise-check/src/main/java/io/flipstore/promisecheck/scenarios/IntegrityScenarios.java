@@ -20,7 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 
-/** Builds that could be confused with others, or that are damaged in the bucket. */
+/** Builds are never confused. No substituted, incomplete or older build is served. */
 record IntegrityScenarios(Cluster cluster, Operator operator, Load load) {
   private static final String BUILD_ID = "00000000000000aa";
   private static final String BUILD_ID_OPTION = "--build-id=" + BUILD_ID;

@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Partitions and slow zones. A gateway is the client on the isolated side. */
+/**
+ * An isolated zone stops answering by the deadline, and a slow or overloaded one fails no lookup. A
+ * gateway is the client on the isolated side.
+ */
 record NetworkScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(
       groupsPerZone = {1, 2},

@@ -16,7 +16,7 @@ import io.flipstore.promisecheck.load.Load;
 import java.io.IOException;
 import java.nio.file.Files;
 
-/** Faults that must not stop lookups while healthy servers hold the data. */
+/** Lookups continue or resume without the bucket or the quorum, and never read another cluster. */
 record OutageScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(
       groupsPerZone = {1, 2},

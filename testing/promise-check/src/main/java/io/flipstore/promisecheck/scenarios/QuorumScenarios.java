@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Gateways and coordinators that must learn from the servers what clients have read. */
+/**
+ * Gateways and coordinators with old disks neither go back to an older version nor reuse a number.
+ */
 record QuorumScenarios(Cluster cluster, Operator operator, Load load) {
   /** One half of each zone activates version 2 and dies. The other half knows only version 1. */
   @Scenario(groupsPerZone = 2, gatewayZones = "a")

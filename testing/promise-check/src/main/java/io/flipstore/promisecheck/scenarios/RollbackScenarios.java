@@ -17,7 +17,10 @@ import io.flipstore.promisecheck.load.Load;
 import java.time.Duration;
 import java.util.List;
 
-/** What a rollback serves, whom it reaches, and what commands report after it. */
+/**
+ * A rollback reaches every client, and serves neither the same nor dropped data. Retried commands
+ * report it.
+ */
 record RollbackScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(groupsPerZone = {1, 2})
   void rollBackWithDeadZone() {

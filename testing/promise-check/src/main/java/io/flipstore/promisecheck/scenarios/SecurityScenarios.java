@@ -26,7 +26,10 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Clusters with TLS and tokens. */
+/**
+ * Failover works with TLS. Expired certificates and revoked tokens are reported. Unauthenticated
+ * input is bounded.
+ */
 record SecurityScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(groupsPerZone = 2, coordinatorCount = 3, hasTls = true)
   void failNodesWithTls() {

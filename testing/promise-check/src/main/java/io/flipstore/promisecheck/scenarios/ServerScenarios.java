@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** Failures of servers and their disks. */
+/**
+ * While a replica is left, no lookup fails because a server is killed, paused, slow or duplicated,
+ * or because a disk is old, empty, full or damaged.
+ */
 record ServerScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(
       groupsPerZone = {1, 2},

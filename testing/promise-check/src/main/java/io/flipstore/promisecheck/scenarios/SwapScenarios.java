@@ -15,7 +15,10 @@ import io.flipstore.promisecheck.history.Content;
 import io.flipstore.promisecheck.load.Load;
 import java.util.List;
 
-/** Swaps and planned maintenance, during which no zone may lose its coverage. */
+/**
+ * Swaps, rolling restarts and drains lose no lookup, and no zone loses its coverage. A swap that
+ * misses its deadline is rolled back and reported as failed.
+ */
 record SwapScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(
       groupsPerZone = {1, 2},

@@ -182,7 +182,11 @@ final class FullSummary {
                     + " ms");
           });
     }
-    return periods.isEmpty() ? "" : table.toString();
+    return periods.isEmpty()
+        ? ""
+        : table
+            + "\n\nFailed in each window: "
+            + Summary.formatWindows(result, window -> window.totals().errorCount(), Double::sum);
   }
 
   private String formatClientStarts() {

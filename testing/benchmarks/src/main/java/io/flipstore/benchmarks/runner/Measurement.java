@@ -305,10 +305,10 @@ final class Measurement {
   private long runRepairStep(String pass, Step step, Faults faults, long stepSecond)
       throws IOException, InterruptedException {
     String name = pass + "/end-of-" + stepSecond;
-    RepairTimer timer = host.isPublisher() ? new RepairTimer(host) : null;
+    RepairTimer timer = host.isPublisher() ? new RepairTimer(host, step) : null;
     faults.injectFault(step, stepSecond * 1000);
     if (timer != null) {
-      notes.add(timer.awaitRepair(step, stepSecond * 1000));
+      notes.add(timer.awaitRepair(stepSecond * 1000));
       records.putRecord(name, Tasks.getEpochSecond() + 2);
     }
     return records.awaitRecord(name, Long.class);

@@ -1,14 +1,13 @@
 package io.flipstore.benchmarks.runner;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.admin.DrainRequest;
-import io.flipstore.benchmarks.runner.Swap.Download;
 import io.flipstore.benchmarks.runner.Topology.Node;
 import io.flipstore.benchmarks.runner.Topology.Role;
 import io.flipstore.runtime.Configuration;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** Times the downloads that follow a change of the fleet. It runs on the publisher. */
 final class RepairTimer {
@@ -18,22 +17,45 @@ final class RepairTimer {
   private static final long SETTLING_MILLIS = 5000;
 
   private final Host host;
+  private final Step step;
+  private final List<Node> servers;
+  private final List<String> serverIds;
   private final ClusterApi api;
-  private final DownloadTimer downloads;
+  private final RepairProgress progress;
 
   /** Precedes the change. */
-  RepairTimer(Host host) throws IOException, InterruptedException {
+  RepairTimer(Host host, Step step) throws IOException, InterruptedException {
     this.host = host;
+    this.step = step;
+    servers = step.selectServers(host.topology().getNodes(Role.SERVER), host.settings());
+    serverIds = servers.stream().map(Node::id).toList();
     api = new ClusterApi(host.topology());
-    downloads = new DownloadTimer(api.fetchStatus());
+    progress =
+        new RepairProgress(api.fetchStatus(), serverIds, host.settings().getInt("groups_per_zone"));
   }
 
-  /** Makes the change of {@code step} if it is a request, and returns a line for the summary. */
-  String awaitRepair(Step step, long startMillis) throws IOException, InterruptedException {
-    List<String> serverIds =
-        step.selectServers(host.topology().getNodes(Role.SERVER), host.settings()).stream()
-            .map(Node::id)
-            .toList();
+  /** Makes the change of the step if it is a request, and returns a line for the summary. */
+  String awaitRepair(long startMillis) throws IOException, InterruptedException {
+    sendRequests();
+    long elapsedMillis;
+    boolean isComplete;
+    do {
+      Thread.sleep(host.settings().getInt("status_interval_millis"));
+      elapsedMillis = System.currentTimeMillis() - startMillis;
+      progress.addSample(api.fetchStatus(), elapsedMillis);
+      isComplete = elapsedMillis - progress.getLastIncompleteMillis() >= SETTLING_MILLIS;
+    } while (!isComplete && elapsedMillis <= step.seconds() * 1000L);
+    return "%s, %d servers: %s after %.0f s%s. %s"
+        .formatted(
+            step.label(),
+            servers.size(),
+            isComplete ? "complete" : "INCOMPLETE",
+            progress.getLastIncompleteMillis() / 1e3,
+            formatLimit(),
+            progress.formatPhases());
+  }
+
+  private void sendRequests() throws IOException, InterruptedException {
     CoordinatorClient client =
         CoordinatorClient.create(Configuration.load(RunDirectory.getAdminConfigFile()));
     if (step.action() == Step.Action.DRAIN) {
@@ -47,56 +69,42 @@ final class RepairTimer {
             return serverId;
           });
     }
-    long firstPendingMillis = 0;
-    long lastIncompleteMillis = System.currentTimeMillis();
-    while (System.currentTimeMillis() - lastIncompleteMillis < SETTLING_MILLIS) {
-      if (System.currentTimeMillis() - startMillis > step.seconds() * 1000L) {
-        return "%s: incomplete after %d s. %s"
-            .formatted(step.label(), step.seconds(), formatDownloads(startMillis));
-      }
-      Thread.sleep(host.settings().getInt("status_interval_millis"));
-      JsonNode status = api.fetchStatus();
-      long nowMillis = System.currentTimeMillis();
-      downloads.addSample(status, nowMillis);
-      if (firstPendingMillis == 0 && !downloads.getDownloads().isEmpty()) {
-        firstPendingMillis = nowMillis;
-      }
-      if (firstPendingMillis == 0
-          || status.path("servers").valueStream().anyMatch(RepairTimer::isIncomplete)) {
-        lastIncompleteMillis = nowMillis;
-      }
+  }
+
+  private String formatLimit() {
+    double megabytes = progress.getNeededBytes() / 1e6;
+    int blobHostRate = host.settings().getInt("blob_host_megabytes_per_second");
+    int serverHostRate =
+        host.settings()
+            .getInt((addsServers() ? "idle" : "busy") + "_server_host_megabytes_per_second");
+    if (blobHostRate == 0 || serverHostRate == 0) {
+      return "";
     }
-    return "%s of %d servers: downloads began after %.0f s and were complete after %.0f s. %s"
-        .formatted(
-            step.label(),
-            serverIds.size(),
-            (firstPendingMillis - startMillis) / 1e3,
-            (lastIncompleteMillis - startMillis) / 1e3,
-            formatDownloads(startMillis));
+    double bucketSeconds = megabytes / blobHostRate / host.topology().getHosts(Role.BLOB).size();
+    double receiverSeconds = megabytes / serverHostRate / countReceivingHosts();
+    return ", against a limit of %.1f s (the bucket needs %.1f s, and the receiving hosts %.1f s)"
+        .formatted(Math.max(bucketSeconds, receiverSeconds), bucketSeconds, receiverSeconds);
   }
 
-  private static boolean isIncomplete(JsonNode server) {
-    return switch (server.path("health").asText()) {
-      case "serving" -> server.path("pending_bytes").asLong() > 0;
-      case "drained", "lost" -> false;
-      default -> true;
-    };
+  /** Returns whether the step's own servers download. Otherwise the rest of their zones do. */
+  private boolean addsServers() {
+    return step.action() == Step.Action.REPLACE || step.action() == Step.Action.UNDRAIN;
   }
 
-  private String formatDownloads(long startMillis) {
-    List<Download> finished =
-        downloads.getDownloads().stream().filter(download -> download.bytes() > 0).toList();
-    List<Double> seconds =
-        finished.stream().map(download -> (download.finishedMillis() - startMillis) / 1e3).toList();
-    return finished.isEmpty()
-        ? "Nothing was downloaded."
-        : "%d servers downloaded %.2f GB, and at most %.2f GB each. Half, 90%% and all had finished after %.0f, %.0f and %.0f s."
-            .formatted(
-                finished.size(),
-                finished.stream().mapToLong(Download::bytes).sum() / 1e9,
-                finished.stream().mapToLong(Download::bytes).max().orElseThrow() / 1e9,
-                FullSummary.getPercentile(seconds, 50),
-                FullSummary.getPercentile(seconds, 90),
-                seconds.getLast());
+  private long countReceivingHosts() {
+    Set<String> servingIds = progress.getServingIds();
+    List<Node> candidates =
+        addsServers()
+            ? servers
+            : servers.stream()
+                .map(Node::zone)
+                .distinct()
+                .flatMap(zone -> host.topology().getServers(zone).stream())
+                .toList();
+    return candidates.stream()
+        .filter(server -> servingIds.contains(server.id()))
+        .map(Node::host)
+        .distinct()
+        .count();
   }
 }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -153,13 +155,19 @@ final class Summary {
 
   /** Returns the worst p99 of any zone for each window of lookups, in the order of time. */
   static String formatWindows(Result result) {
-    Map<Long, Double> p99ByStartSecond = new TreeMap<>();
+    return formatWindows(result, window -> window.getLatencyMillis().p99(), Math::max);
+  }
+
+  /** {@code zoneMerger} combines the values that the zones have in one window. */
+  static String formatWindows(
+      Result result, ToDoubleFunction<Result.Window> value, BinaryOperator<Double> zoneMerger) {
+    Map<Long, Double> valuesByStartSecond = new TreeMap<>();
     result.windows().stream()
         .filter(window -> !window.period().matches("echo.*|skip"))
         .forEach(window ->
-            p99ByStartSecond.merge(
-                window.range().startSecond(), window.getLatencyMillis().p99(), Math::max));
-    return p99ByStartSecond.values().stream()
+            valuesByStartSecond.merge(
+                window.range().startSecond(), value.applyAsDouble(window), zoneMerger));
+    return valuesByStartSecond.values().stream()
         .map(Summary::formatNumber)
         .collect(Collectors.joining(" "));
   }

@@ -5,6 +5,7 @@ import io.flipstore.protocol.IntList;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.reconciler.membership.Server;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +54,26 @@ public final class Allocation {
     return findLastWithoutCandidate(pendingPartitions);
   }
 
+  /** Returns the highest partition that is still moving here, and that {@code target} lacks. */
+  @Nullable PartitionAssignment findIncomingAssignment(Server target) {
+    return findLastAssignment(
+        pendingPartitions,
+        assignment ->
+            equals(assignment.findCandidate())
+                && !placement.isListedReady(this, assignment.partition)
+                && assignment.getAllocations().stream()
+                    .noneMatch(replica -> replica.server.equals(target)));
+  }
+
   private @Nullable PartitionAssignment findLastWithoutCandidate(SortedIntSet choices) {
+    return findLastAssignment(choices, assignment -> assignment.findCandidate() == null);
+  }
+
+  private @Nullable PartitionAssignment findLastAssignment(
+      SortedIntSet choices, Predicate<PartitionAssignment> filter) {
     for (int index = choices.getSize() - 1; index >= 0; index--) {
       PartitionAssignment assignment = getAssignment(choices.getValue(index));
-      if (assignment.findCandidate() == null) {
+      if (filter.test(assignment)) {
         return assignment;
       }
     }

@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives new replica groups their copies, and moves partitions from full servers to empty ones. */
@@ -99,7 +100,7 @@ public final class Rebalancer {
       if (assignment != null) {
         Server target = targets.remove();
         if (DiskSpace.canStorePartition(target, assignment.getSizeBytes())) {
-          assignment.addCandidate(target, true);
+          moveAssignment(assignment, target);
           moveCount++;
           targets.add(target);
         }
@@ -111,7 +112,18 @@ public final class Rebalancer {
     }
   }
 
-  /** Returns a partition whose move balances both the bytes and one table's partition counts. */
+  private static void moveAssignment(PartitionAssignment assignment, Server target) {
+    Allocation previousCandidate = assignment.findCandidate();
+    assignment.addCandidate(target, previousCandidate == null || assignment.isMove);
+    if (previousCandidate != null) {
+      assignment.removeReplica(previousCandidate);
+    }
+  }
+
+  /**
+   * Returns a partition whose move balances both the bytes and one table's partition counts. One
+   * that {@code source} has yet to receive comes first, since it is then downloaded only once.
+   */
   private static @Nullable PartitionAssignment findMove(
       Server source, Server target, double meanBytes) {
     long sourceBytes = source.allocations.getLoadBytes();
@@ -121,6 +133,19 @@ public final class Rebalancer {
     if (sourceBytes <= meanBytes * MAX_LOAD_RATIO) {
       maxSizeBytes = Math.min(maxSizeBytes, meanBytes - targetBytes);
     }
+    PartitionAssignment incoming =
+        findMostUnevenAssignment(
+            source, target, maxSizeBytes, allocation -> allocation.findIncomingAssignment(target));
+    return incoming != null
+        ? incoming
+        : findMostUnevenAssignment(source, target, maxSizeBytes, Allocation::findMovableAssignment);
+  }
+
+  private static @Nullable PartitionAssignment findMostUnevenAssignment(
+      Server source,
+      Server target,
+      double maxSizeBytes,
+      Function<Allocation, @Nullable PartitionAssignment> chooser) {
     PartitionAssignment best = null;
     int bestExcessCount = 0;
     for (Allocation allocation : source.allocations.getAll()) {
@@ -129,7 +154,7 @@ public final class Rebalancer {
           allocation.getProjectedCount()
               - target.allocations.getProjectedCount(allocation.placement.buildId);
       if (role.isServed() && role.isNewest() && excessCount > bestExcessCount) {
-        PartitionAssignment assignment = allocation.findMovableAssignment();
+        PartitionAssignment assignment = chooser.apply(allocation);
         if (assignment != null && assignment.getSizeBytes() <= maxSizeBytes) {
           best = assignment;
           bestExcessCount = excessCount;

@@ -61,6 +61,19 @@ class DownloadFaultTest extends ServerFixture {
   }
 
   @Test
+  void replicaLeavesABlobStoreThatIsOnlyFastEnoughForASwap() throws IOException {
+    startServer();
+    TestServer server = startServer("server.progress_timeout=300ms", "server.min_download_rate=1");
+    Manifest build = activateBuild(uploadBuild(2, 500_000));
+    blobStore.fault = Fault.TRICKLE;
+
+    coordinator.putVersion(1, build, VersionPhase.ACTIVATED, 0, 1);
+
+    server.waitUntilReady(build);
+    assertThat(server.readMetric("peer_downloaded_bytes_total")).isPositive();
+  }
+
+  @Test
   void leavesSlowBlobStoreToTheSeederAndCopiesFromIt() throws IOException {
     TestServer seeder = startServer("server.progress_timeout=300ms");
     TestServer server = startServer("server.progress_timeout=3s");

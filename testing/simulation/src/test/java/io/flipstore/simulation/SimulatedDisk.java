@@ -27,6 +27,9 @@ final class SimulatedDisk {
   /** The bytes written by downloads, from patches too. */
   long downloadedBytes;
 
+  /** The part of those in completed files. This model discards a file that another overtakes. */
+  long completedBytes;
+
   /** The bytes received over the network. */
   double receivedBytes;
 
@@ -101,6 +104,7 @@ final class SimulatedDisk {
       builds.put(
           file.buildId(), new BuildReport(file.table(), file.buildId(), partitions, 0, null));
       usedBytes += sizeBytes;
+      completedBytes += sizeBytes;
       partialFile = null;
     }
     return writtenBytes;

@@ -16,6 +16,8 @@ import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.LeaseTable;
+import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.pacing.ServerPacer;
 import io.flipstore.server.plan.BuildProgress;
 import io.flipstore.server.plan.TransferPlan;
 import io.flipstore.server.plan.TransferPlanner;
@@ -36,6 +38,9 @@ import java.util.function.Consumer;
  * TransferPlanner}.
  */
 final class SimulatedServer {
+  static final long MIN_REPLICA_BYTES_PER_SECOND =
+      ServerPacer.computeMinReplicaBytesPerSecond(ServerSettings.DEFAULTS);
+
   private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
 
   final String id;
@@ -358,7 +363,12 @@ final class SimulatedServer {
   TransferPlan reconcileFiles() {
     Map<BuildKey, BuildProgress> builds = disk.describeBuilds(view.assignment().getBuilds());
     TransferPlan plan =
-        planner.createPlan(view, builds, cluster.transferBytesPerSecond, readClockNanos());
+        planner.createPlan(
+            view,
+            builds,
+            cluster.transferBytesPerSecond,
+            MIN_REPLICA_BYTES_PER_SECOND,
+            readClockNanos());
     plan.unassignedPartitions()
         .forEach((build, partitions) ->
             disk.deleteFiles(build.buildId(), partitions, plan.pendingBuilds().contains(build)));
@@ -395,7 +405,8 @@ final class SimulatedServer {
     }
     TransferPlan plan = reconcileFiles();
     long bytesPerSecond = cluster.transferBytesPerSecond;
-    if (baseBytesPerSecond != null) {
+    pacedBytesPerSecond = null;
+    if (baseBytesPerSecond != null && plan.urgentBuilds().isEmpty()) {
       pacedBytesPerSecond =
           Math.max(
               baseBytesPerSecond,

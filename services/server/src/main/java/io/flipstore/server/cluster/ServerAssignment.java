@@ -162,6 +162,12 @@ public final class ServerAssignment {
         .orElse(0);
   }
 
+  /** Returns whether {@code build} is served, so that its download is a move or a repair. */
+  public boolean isActivated(BuildKey build) {
+    return getVersions(build).stream()
+        .anyMatch(version -> version.routing().phase() == VersionPhase.ACTIVATED);
+  }
+
   /** Returns whether one of {@code partitions} is served, but by no server of this zone. */
   public boolean lacksReplicaInZone(BuildKey build, BitSet partitions) {
     return getVersions(build).stream()

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.LatencyHistogram;
 import io.flipstore.server.pacing.BackgroundShare.Activity;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -15,8 +16,8 @@ import java.util.concurrent.Executor;
  * follows the lookups' delay: their wait for a loop, plus their read of the slowest disk. See
  * journal/transfer-pacing.md.
  *
- * <p>{@link #addDisk}, {@link #sampleLookups} and {@link #updateRates} are for one thread. All else
- * is thread-safe.
+ * <p>{@link #addDisk}, {@link #sampleLookups}, {@link #getReplicaFloorBytesPerSecond} and {@link
+ * #updateRates} are for one thread. All else is thread-safe.
  */
 public final class ServerPacer {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(200);
@@ -27,6 +28,9 @@ public final class ServerPacer {
 
   private static final long OWN_LOOKUPS_PER_SECOND = 4000;
 
+  /** Above this delay, lookups are queuing and further load would cause timeouts. */
+  private static final Duration OVERLOAD_DELAY = Duration.ofMillis(25);
+
   /** The leader compares a server's progress with its paced rate over about this time. */
   private static final double AVERAGING_SECONDS = 10;
 
@@ -34,7 +38,7 @@ public final class ServerPacer {
    * What the pending downloads need.
    *
    * @param targetBytesPerSecond the rate that finishes by half of each deadline
-   * @param floorBytesPerSecond the rate that meets each deadline with a margin
+   * @param floorBytesPerSecond the lowest rate while lookups are late
    * @param targetDiskCount the disks that share those rates
    */
   public record Demand(
@@ -57,6 +61,10 @@ public final class ServerPacer {
   private final List<PacedDisk> disks = new ArrayList<>();
   private final ServerSettings settings;
   private final BackgroundShare share;
+
+  /** Starts at its maximum, and falls only while the server is overloaded. */
+  private final BackgroundShare replicaShare = new BackgroundShare(OVERLOAD_DELAY);
+
   private Demand demand = new Demand(0, 0, false, 1);
   private Activity activity = Activity.QUIET;
   private double meanShare = BackgroundShare.INITIAL_SHARE;
@@ -71,6 +79,15 @@ public final class ServerPacer {
   public ServerPacer(ServerSettings settings) {
     this.settings = settings;
     share = new BackgroundShare(settings.readLatencyTarget());
+  }
+
+  /**
+   * Returns the lowest rate at which a replica of a served version is downloaded, unless the server
+   * is overloaded. It bounds the duration of a drain, a repair and a rebalancing. See
+   * journal/recovery-time.md.
+   */
+  public static long computeMinReplicaBytesPerSecond(ServerSettings settings) {
+    return (long) (getLowerBaseRate(settings) * BackgroundShare.INITIAL_SHARE);
   }
 
   public void addDisk(DiskPacer pacer, LatencyHistogram readLatencies) {
@@ -107,6 +124,11 @@ public final class ServerPacer {
   /** Returns the rate that the leader can expect of a download, which a rising limit overstates. */
   public long getSustainedBytesPerSecond() {
     return sustainedBytesPerSecond;
+  }
+
+  /** Returns {@link #computeMinReplicaBytesPerSecond}, or less while the server is overloaded. */
+  public long getReplicaFloorBytesPerSecond() {
+    return (long) (getLowerBaseRate(settings) * replicaShare.getShare());
   }
 
   /**
@@ -148,7 +170,8 @@ public final class ServerPacer {
     lookupDelayNanos = loopDelayNanos + sampleReadNanos(nowNanos);
     if (!isIdle && lookupDelayNanos > 0) {
       double seconds = (nowNanos - sampledAtNanos) / 1e9;
-      double maxShare = Math.max(1, (double) demand.targetBytesPerSecond / getLowerBaseRate());
+      double maxShare =
+          Math.max(1, (double) demand.targetBytesPerSecond / getLowerBaseRate(settings));
       activity = getActivity(isOtherGroupsTurn);
       share.recordDelay(
           lookupDelayNanos,
@@ -156,6 +179,8 @@ public final class ServerPacer {
           seconds,
           activity,
           maxShare);
+      replicaShare.recordDelay(
+          lookupDelayNanos, 0, seconds, Activity.TRANSFERRING, BackgroundShare.INITIAL_SHARE);
       meanShare += -Math.expm1(-seconds / AVERAGING_SECONDS) * (share.getShare() - meanShare);
     }
     sampledAtNanos = nowNanos;
@@ -221,7 +246,7 @@ public final class ServerPacer {
         : Activity.TRANSFERRING;
   }
 
-  private long getLowerBaseRate() {
+  private static long getLowerBaseRate(ServerSettings settings) {
     return Math.min(settings.baseNetworkRate().bytes(), settings.baseDiskRate().bytes());
   }
 }

@@ -17,7 +17,8 @@ import java.util.Set;
  * @param urgentBuilds the pending builds that are downloaded at full speed
  * @param deadlineBytesPerSecond the rate, while transfers run, that finishes each swap by half of
  *     its deadline
- * @param floorBytesPerSecond the rate, while transfers run, that meets each deadline with a margin
+ * @param floorBytesPerSecond the rate, while transfers run, that meets each deadline with a margin,
+ *     and bounds the duration of a drain or a repair
  */
 public record TransferPlan(
     Map<BuildKey, BitSet> unassignedPartitions,

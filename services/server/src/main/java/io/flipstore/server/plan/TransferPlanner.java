@@ -1,5 +1,7 @@
 package io.flipstore.server.plan;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
@@ -27,13 +29,23 @@ public final class TransferPlanner {
    */
   private static final int FLOOR_SLACK_DIVISOR = 2;
 
+  /** A replica has no deadline, but may exceed the base rate as a swap of its size would. */
+  private static final long REPLICA_TARGET_MILLIS = MINUTES.toMillis(15);
+
   private final TransferTurns turns = new TransferTurns();
 
-  /** {@code bytesPerSecond} is the rate that the server can reach during its turns. */
+  /**
+   * Returns what the server should do now.
+   *
+   * @param bytesPerSecond the rate that the server can reach during its turns
+   * @param replicaFloorBytesPerSecond the floor while a replica of an activated version is
+   *     downloaded
+   */
   public TransferPlan createPlan(
       ClusterView view,
       Map<BuildKey, ? extends BuildProgress> builds,
       long bytesPerSecond,
+      long replicaFloorBytesPerSecond,
       long nowNanos) {
     TransferTurns.Permission permission = turns.updatePermission(view, nowNanos);
     boolean hasTurn = permission == TransferTurns.Permission.ALL;
@@ -63,6 +75,12 @@ public final class TransferPlanner {
         downloads.put(build.build(), Objects.requireNonNull(missingPartitions.get(build.build())));
       }
     }
+    long swapFloorBytesPerSecond =
+        hasTurn
+            ? DownloadOrder.computeRate(ordered, PendingBuild::floorRemainingMillis) * groupCount
+            : 0;
+    boolean isDownloadingReplica =
+        downloads.keySet().stream().anyMatch(view.assignment()::isActivated);
     return new TransferPlan(
         view.isCurrent(nowNanos) ? findUnassignedPartitions(view.assignment(), builds) : Map.of(),
         missingPartitions.keySet(),
@@ -76,9 +94,7 @@ public final class TransferPlanner {
         hasTurn
             ? DownloadOrder.computeRate(ordered, PendingBuild::targetRemainingMillis) * groupCount
             : 0,
-        hasTurn
-            ? DownloadOrder.computeRate(ordered, PendingBuild::floorRemainingMillis) * groupCount
-            : 0);
+        Math.max(swapFloorBytesPerSecond, isDownloadingReplica ? replicaFloorBytesPerSecond : 0));
   }
 
   private static Map<BuildKey, BitSet> findUnassignedPartitions(
@@ -96,7 +112,7 @@ public final class TransferPlanner {
       ClusterView view, BuildKey key, BuildProgress build, BitSet missing, long nowNanos) {
     long missingBytes = missing.stream().mapToLong(build::getPartitionBytes).sum();
     long earliestMillis = Long.MAX_VALUE;
-    long targetMillis = Long.MAX_VALUE;
+    long targetMillis = view.assignment().isActivated(key) ? REPLICA_TARGET_MILLIS : Long.MAX_VALUE;
     long floorMillis = Long.MAX_VALUE;
     boolean isUrgent = view.assignment().lacksReplicaInZone(key, missing);
     for (ServerAssignment.AssignedVersion version : view.assignment().getVersions(key)) {

@@ -13,6 +13,7 @@ import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.pacing.RateLimiter;
+import io.flipstore.server.pacing.ServerPacer;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
@@ -178,6 +179,9 @@ public final class FileSources implements AutoCloseable {
         long startNanos = System.nanoTime();
         try (ReadableByteChannel stream = source.openFile(file, offset)) {
           if (stream != null) {
+            if (source.equals(bucket) && stream instanceof SourceStream body && isReplica()) {
+              body.raiseMinRate(computeReplicaStreamRate());
+            }
             suppliers.add(source.getName());
             reader.readStream(stream);
             penaltiesBySource.remove(source.getName());
@@ -198,6 +202,12 @@ public final class FileSources implements AutoCloseable {
               "Download from " + source.getName() + " failed: " + e.getMessage(), e);
         }
       }
+    }
+
+    /** Returns whether the file is served by peers already, as in a drain or a repair. */
+    private boolean isReplica() {
+      ServerAssignment assignment = view.get().assignment();
+      return assignment.isActivated(file.build()) && !assignment.findPeers(file).isEmpty();
     }
 
     /** The list always includes the blob store. */
@@ -245,6 +255,14 @@ public final class FileSources implements AutoCloseable {
                       ? MIN_PENALTY_NANOS
                       : Math.min(previous.durationNanos() * 2, MAX_PENALTY_NANOS)));
     }
+  }
+
+  /** Returns the rate that each download needs for a drain or a repair to end in time. */
+  private long computeReplicaStreamRate() {
+    return Math.min(
+            ServerPacer.computeMinReplicaBytesPerSecond(settings),
+            settings.computeMaxBytesPerSecond())
+        / settings.downloadThreads();
   }
 
   private Set<String> findPenalizedSources() {

@@ -28,6 +28,7 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   private final RateLimiter downloadLimiter;
   private final LongConsumer byteCounter;
   private final LongConsumer rateListener;
+  private long minBytesPerSecond;
   private int unacquiredBytes;
   private byte[] heapBuffer = new byte[0];
   private boolean isOpen = true;
@@ -48,6 +49,12 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
     this.downloadLimiter = downloadLimiter;
     this.byteCounter = byteCounter;
     this.rateListener = rateListener;
+    minBytesPerSecond = settings.minDownloadRate().bytes();
+  }
+
+  /** Makes reads fail if the source is slower than {@code bytesPerSecond}. */
+  void raiseMinRate(long bytesPerSecond) {
+    minBytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond);
   }
 
   @Override
@@ -115,7 +122,6 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
     }
     long bytesPerSecond = computeBytesPerSecond();
     rateListener.accept(bytesPerSecond);
-    long minBytesPerSecond = settings.minDownloadRate().bytes();
     if (bytesPerSecond < minBytesPerSecond) {
       throw new SourceException(
           "received %s/s, expected at least %s/s"

@@ -164,7 +164,11 @@ public final class FileReconciler implements AutoCloseable {
             context.getLimitBytesPerSecond());
     TransferPlan plan =
         planner.createPlan(
-            view, files.getBuilds(), context.downloadCapacity().getBytesPerSecond(), nowNanos);
+            view,
+            files.getBuilds(),
+            context.downloadCapacity().getBytesPerSecond(),
+            context.pacer().getReplicaFloorBytesPerSecond(),
+            nowNanos);
     files.discardUnassignedFiles(plan, view.assignment());
     for (BuildKey build : pendingBuilds) {
       if (!plan.pendingBuilds().contains(build)) {

@@ -160,6 +160,19 @@ class PacingTest {
   }
 
   @Test
+  void replicaFloorYieldsOnlyToOverload() {
+    createBusyServer();
+    runServer(60, true, 15_000, 100);
+    assertThat(pacer.getReplicaFloorBytesPerSecond()).isEqualTo(NETWORK_RATE / 4);
+
+    runServer(1, true, 100_000, 100);
+    assertThat(pacer.getReplicaFloorBytesPerSecond()).isEqualTo(NETWORK_RATE / 16);
+
+    runServer(4, true, 5_000, 100);
+    assertThat(pacer.getReplicaFloorBytesPerSecond()).isEqualTo(NETWORK_RATE / 4);
+  }
+
+  @Test
   void rateFallsToAQuarterWithinOneSecond() {
     createBusyServer();
     runServer(10, true, 100, 100);

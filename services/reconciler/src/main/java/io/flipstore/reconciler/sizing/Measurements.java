@@ -6,7 +6,7 @@ package io.flipstore.reconciler.sizing;
  */
 public final class Measurements {
   /** The default of {@link ServerCapacity#lookupsPerSecond()}: about one core without a cache. */
-  public static final long LOOKUPS_PER_SECOND = 20_000;
+  public static final long LOOKUPS_PER_SECOND = 30_000;
 
   /** The default of {@link ServerCapacity#downloadBytesPerSecond()}. */
   public static final long MAX_DOWNLOAD_BYTES_PER_SECOND = 700_000_000;
@@ -33,8 +33,8 @@ public final class Measurements {
   /** The most hedges that clients send, over their lookups. */
   static final double HEDGE_FRACTION = 0.04;
 
-  /** The IP, TCP, TLS and frame headers of a request, its reply and one acknowledgement. */
-  static final int LOOKUP_OVERHEAD_BYTES = 250;
+  /** The IP, UDP and frame headers, the ticket and the tags of a request and its reply. */
+  static final int LOOKUP_OVERHEAD_BYTES = 280;
 
   private Measurements() {}
 }

@@ -49,10 +49,10 @@ class PlanCommandTest {
     assertThat(cost.get("storage").asDouble()).isEqualTo(2_050);
     // 60.83 builds of 610,948 files, each with one write and seven reads.
     assertThat(cost.get("requests").asDouble()).isEqualTo(445.99);
-    // 518.4 GB on each of 30.42 days.
-    assertThat(cost.get("cross_zone").asDouble()).isEqualTo(315.36);
+    // 570.24 GB on each of 30.42 days.
+    assertThat(cost.get("cross_zone").asDouble()).isEqualTo(346.9);
     assertThat(runPlan(FULL_SWAP + prices)).isZero();
-    assertThat(output.toString()).containsPattern("Total +75,811.35 +75,922.85");
+    assertThat(output.toString()).containsPattern("Total +75,842.89 +75,954.39");
   }
 
   @Test

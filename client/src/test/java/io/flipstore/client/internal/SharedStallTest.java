@@ -130,7 +130,7 @@ class SharedStallTest {
           model.runUntil(model.nowNanos + 1100 * MILLISECOND);
           assertThat(lookups).allMatch(CompletableFuture::isCompletedExceptionally);
           return lookups.stream()
-              .map(lookup -> lookup.handle((unused, failure) -> failure.getCause()).join())
+              .map(lookup -> lookup.handle((unused, failure) -> failure).join())
               .filter(LookupTimeoutException.class::isInstance)
               .count();
         })

@@ -88,7 +88,10 @@ final class ConnectionMaintainer {
   }
 
   boolean tryPreconnect(long nowNanos) {
-    if (endpoint.getConnection() != null || isReconnectScheduled || !needsPreconnection()) {
+    if (endpoint.getConnection() != null
+        || isReconnectScheduled
+        || !needsPreconnection()
+        || !pool.budget.hasToken(endpoint.isKnownDead())) {
       return false;
     }
     endpoint.acquireConnection(nowNanos);
@@ -213,26 +216,25 @@ final class ConnectionMaintainer {
   @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
   private void scheduleReconnect() {
     pool.eventLoop.schedule(
-        () -> pool.getReconnectLimiter(endpoint).submitReconnect(this::tryReconnect),
+        () -> pool.budget.submitAttempt(endpoint::isKnownDead, this::reconnectEndpoint),
         applyJitter(backoffNanos),
         TimeUnit.NANOSECONDS);
     isReconnectScheduled = true;
     backoffNanos = Math.min(getMaxBackoffNanos(), 2 * backoffNanos);
   }
 
-  private boolean tryReconnect() {
+  private void reconnectEndpoint() {
     isReconnectScheduled = false;
     if (endpoint.isRemoved || endpoint.getConnection() != null) {
-      return false;
+      return;
     }
-    if (!pool.isWithinConnectionLimit(endpoint)) {
+    if (pool.isWithinConnectionLimit(endpoint)) {
+      long nowNanos = System.nanoTime();
+      pool.evictReconnect(nowNanos);
+      endpoint.acquireConnection(nowNanos);
+    } else {
       scheduleReconnect();
-      return false;
     }
-    long nowNanos = System.nanoTime();
-    pool.evictReconnect(nowNanos);
-    endpoint.acquireConnection(nowNanos);
-    return true;
   }
 
   private long applyJitter(long maxNanos) {

@@ -7,7 +7,6 @@ import io.flipstore.client.internal.datagram.DatagramNetwork;
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
 import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.routing.Routing;
-import io.flipstore.protocol.routing.ServerState;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -60,6 +59,7 @@ public final class ConnectionPool {
   public final SplittableRandom random;
 
   final EndpointDirectory directory;
+  final ConnectionBudget budget;
   final TransportSelector selector;
 
   /** Whether connections carry many lookups even to servers that have datagrams. */
@@ -69,12 +69,6 @@ public final class ConnectionPool {
   boolean hasEstablishedConnection;
   public int datagramServerCount;
   public int fallbackServerCount;
-
-  // They limit reconnects and the pings of silent servers. They are separate, so that a zone that
-  // is
-  // known to be dead delays no other server's return.
-  private final ReconnectLimiter availableServerLimiter;
-  private final ReconnectLimiter unavailableServerLimiter;
 
   private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
   private final BitSet activeIndexes = new BitSet();
@@ -102,8 +96,7 @@ public final class ConnectionPool {
     this.random = random;
     spareConnectionNanos = nowNanos;
     directory = new EndpointDirectory(this, random.nextLong());
-    availableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
-    unavailableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
+    budget = new ConnectionBudget(eventLoop, () -> listener.onReadComplete());
     selector = new TransportSelector(this, network, nowNanos);
   }
 
@@ -202,24 +195,12 @@ public final class ConnectionPool {
     return listActiveEndpoints().stream().filter(Endpoint::isEstablished).toList();
   }
 
-  ReconnectLimiter getReconnectLimiter(Endpoint endpoint) {
-    return endpoint.state == ServerState.UNAVAILABLE || endpoint.group.isDown()
-        ? unavailableServerLimiter
-        : availableServerLimiter;
-  }
-
   void recordHandshake(long durationNanos, long nowNanos) {
     lastHandshakeNanos = nowNanos;
     handshakeDurationNanos = Math.min(durationNanos, MIN_REPLY_TIMEOUT_NANOS);
+    budget.recordSuccess();
     extendMesh(nowNanos);
-    recordRecovery();
     selector.recordHandshake(nowNanos);
-  }
-
-  /** Records that a reconnect or a ping has reached its server. */
-  void recordRecovery() {
-    availableServerLimiter.recordHandshake();
-    unavailableServerLimiter.recordHandshake();
   }
 
   /** Returns whether {@code endpoint} has a connection, or one more is within the limit. */

@@ -154,15 +154,15 @@ final class DatagramLink implements DatagramPath.Listener {
     }
     isProbeQueued = true;
     long replyNanosAtStart = lastReplyNanos;
-    pool.getReconnectLimiter(endpoint)
-        .submitReconnect(() -> {
+    pool.budget.submitAttempt(
+        endpoint::isKnownDead,
+        () -> {
           isProbeQueued = false;
-          if (lastReplyNanos != replyNanosAtStart || endpoint.link != this || !isUsable()) {
-            return false;
+          if (lastReplyNanos == replyNanosAtStart && endpoint.link == this && isUsable()) {
+            pool.budget.chargeAttempt(endpoint.isKnownDead());
+            probeCount++;
+            writePing();
           }
-          probeCount++;
-          writePing();
-          return true;
         });
   }
 
@@ -195,7 +195,7 @@ final class DatagramLink implements DatagramPath.Listener {
     endpoint.recordReply(nowNanos);
     if (probeCount > 0) {
       probeCount = 0;
-      pool.recordRecovery();
+      pool.budget.recordSuccess();
     }
   }
 

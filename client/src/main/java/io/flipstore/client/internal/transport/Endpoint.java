@@ -250,6 +250,7 @@ public final class Endpoint {
     maintainer.lastUseNanos = nowNanos;
     if (connection == null) {
       pool.markActive(this);
+      pool.budget.chargeAttempt(isKnownDead());
       maintainer.connectStartNanos = nowNanos;
       connection = pool.connectionFactory.openConnection(this, pool, nowNanos);
     }
@@ -277,6 +278,11 @@ public final class Endpoint {
   /** Returns whether the server is known to be unreachable. A reply readmits it. */
   public boolean isDown() {
     return isDown;
+  }
+
+  /** Returns whether the routing or its group's silence says that an attempt would fail. */
+  boolean isKnownDead() {
+    return state == ServerState.UNAVAILABLE || group.isDown();
   }
 
   /** Returns why the last connection closed or stalled, or null if the server has replied since. */

@@ -29,10 +29,12 @@ final class PortProber {
   private static final int MAX_TOKENS = 16;
 
   private final DatagramNetwork network;
+  private final ConnectionBudget budget;
   private int tokenCount;
   private long lastProbeNanos;
 
-  PortProber(DatagramNetwork network, long nowNanos) {
+  PortProber(DatagramNetwork network, ConnectionBudget budget, long nowNanos) {
+    this.budget = budget;
     this.network = network;
     lastProbeNanos = nowNanos - RESTORATION_NANOS;
   }
@@ -82,6 +84,7 @@ final class PortProber {
 
   private void probeTcpPort(DatagramLink link, InetSocketAddress address) {
     link.portState = State.TCP_PROBED;
+    budget.chargeAttempt(/* isServerDead= */ false);
     network.probeTcpPort(
         address,
         (isRefused, nowNanos) -> {

@@ -54,7 +54,7 @@ final class TransportSelector implements DatagramNetwork.Receiver {
     this.pool = pool;
     this.network = network;
     tickets = new TicketRenewer(pool, nowNanos);
-    portProber = new PortProber(network, nowNanos);
+    portProber = new PortProber(network, pool.budget, nowNanos);
     clusterScope.isBlocked = true;
     nextRetryNanos = nowNanos;
   }

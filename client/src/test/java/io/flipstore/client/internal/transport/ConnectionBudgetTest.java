@@ -8,12 +8,13 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ReconnectLimiterTest {
+class ConnectionBudgetTest {
   private static final int SERVER_COUNT = 999;
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final ReconnectLimiter limiter = new ReconnectLimiter(channel.eventLoop(), () -> {});
+  private final ConnectionBudget budget = new ConnectionBudget(channel.eventLoop(), () -> {});
   private IntPredicate isServerUp = server -> false;
+  private IntPredicate isServerDead = server -> false;
   private int attemptCount;
   private int handshakeCount;
 
@@ -27,7 +28,7 @@ class ReconnectLimiterTest {
     submitAllServers();
     advanceMillis(10_000);
     assertThat(attemptCount)
-        .isEqualTo(ReconnectLimiter.MAX_TOKENS + 10 * ReconnectLimiter.TOKENS_PER_SECOND);
+        .isEqualTo(ConnectionBudget.MAX_TOKENS + 10 * ConnectionBudget.TOKENS_PER_SECOND);
   }
 
   @Test
@@ -42,10 +43,10 @@ class ReconnectLimiterTest {
   @Test
   void keepsTokenOfSkippedReconnect() {
     for (int count = 0; count < SERVER_COUNT; count++) {
-      limiter.submitReconnect(() -> false);
+      budget.submitAttempt(() -> false, () -> {});
     }
     submitAllServers();
-    assertThat(attemptCount).isEqualTo(ReconnectLimiter.MAX_TOKENS);
+    assertThat(attemptCount).isEqualTo(ConnectionBudget.MAX_TOKENS);
   }
 
   @Test
@@ -57,6 +58,47 @@ class ReconnectLimiterTest {
     assertThat(channel.runScheduledPendingTasks()).isEqualTo(-1);
   }
 
+  @Test
+  void triesDeadServersRarelyAndKeepsTokensForOthers() {
+    isServerDead = server -> server >= 0;
+    submitAllServers();
+    advanceMillis(10_000);
+    assertThat(attemptCount).isEqualTo(48);
+
+    isServerUp = server -> server < 0;
+    for (int server = 1; server <= ConnectionBudget.RESERVED_TOKENS; server++) {
+      submitServer(-server);
+    }
+    advanceMillis(10);
+
+    assertThat(handshakeCount).isEqualTo(ConnectionBudget.RESERVED_TOKENS);
+  }
+
+  @Test
+  void reachesEveryServerOfAGroupThatOneSuccessRevives() {
+    isServerDead = server -> server % 3 != 0 || handshakeCount == 0;
+    submitAllServers();
+    advanceMillis(10_000);
+
+    isServerUp = server -> server % 3 == 0;
+    advanceMillis(1000);
+
+    assertThat(handshakeCount).isEqualTo(SERVER_COUNT / 3);
+  }
+
+  @Test
+  void delaysWaitingAttemptsAfterThoseThatLookupsNeeded() {
+    for (int count = 0; count < SERVER_COUNT; count++) {
+      budget.chargeAttempt(/* isServerDead= */ false);
+    }
+    submitAllServers();
+    assertThat(attemptCount).isZero();
+
+    advanceMillis(1000);
+
+    assertThat(attemptCount).isEqualTo(ConnectionBudget.TOKENS_PER_SECOND);
+  }
+
   private void submitAllServers() {
     for (int server = 0; server < SERVER_COUNT; server++) {
       submitServer(server);
@@ -66,17 +108,19 @@ class ReconnectLimiterTest {
   /** Submits an attempt that ends after 10 ms, and is submitted again if it fails. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void submitServer(int server) {
-    limiter.submitReconnect(() -> {
-      attemptCount++;
-      channel.eventLoop().schedule(() -> finishAttempt(server), 10, TimeUnit.MILLISECONDS);
-      return true;
-    });
+    budget.submitAttempt(
+        () -> isServerDead.test(server),
+        () -> {
+          budget.chargeAttempt(isServerDead.test(server));
+          attemptCount++;
+          channel.eventLoop().schedule(() -> finishAttempt(server), 10, TimeUnit.MILLISECONDS);
+        });
   }
 
   private void finishAttempt(int server) {
     if (isServerUp.test(server)) {
       handshakeCount++;
-      limiter.recordHandshake();
+      budget.recordSuccess();
     } else {
       submitServer(server);
     }

@@ -64,3 +64,9 @@ One run of 6cdd7390, with 5 to 8% steal time, and half of 500,000 lookups/s on a
 with 0.9% and 1.9% across zones. One run does not prove the fix: the earlier one had a single such incident.
 
 `suppress --wait` took 6.8, 5.4 and 6.2 s for one key each, with the command's start. The checker found no wrong answer, but reported the three new versions as lacking a publish record, because the runner had not made them.
+
+## Questions for the sixth, a tenth to a fifth of the fleet
+The client machines broke first at 2 million/s, and a full fleet with larger ones takes 670 cores. A server's load does not depend on the fleet's size, so this cluster has few servers and three client cores for each of theirs.
+10. Does a four-core server carry its share of 2 million/s, which is 33,000/s, through a swap? At which rate does it break, and does the fleet then shed the excess and recover?
+11. At its share of 500,000/s on 30 servers, does staging 100 MB/s raise the p99?
+12. Do servers with a quarter of a core each survive a swap, and a zone that is cut off?

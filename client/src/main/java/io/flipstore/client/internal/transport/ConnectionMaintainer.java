@@ -1,4 +1,5 @@
 package io.flipstore.client.internal.transport;
+import java.util.function.BooleanSupplier;
 
 import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
@@ -147,7 +148,8 @@ final class ConnectionMaintainer {
         && usable.needsFallbackCheck(nowNanos)
         && (endpoint.state == ServerState.SERVING || !pool.hasEstablishedConnection)
         && pool.tryReserveCheckConnection()) {
-      scheduleReconnect();
+      // The check tests whether the silence means a dead server, so it must not assume that.
+      scheduleReconnect(/* isServerDead= */ () -> false);
     }
   }
 
@@ -213,10 +215,14 @@ final class ConnectionMaintainer {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
   private void scheduleReconnect() {
+    scheduleReconnect(endpoint::isKnownDead);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
+  private void scheduleReconnect(BooleanSupplier isServerDead) {
     pool.eventLoop.schedule(
-        () -> pool.budget.submitAttempt(endpoint::isKnownDead, this::reconnectEndpoint),
+        () -> pool.budget.submitAttempt(isServerDead, this::reconnectEndpoint),
         applyJitter(backoffNanos),
         TimeUnit.NANOSECONDS);
     isReconnectScheduled = true;

@@ -1,11 +1,11 @@
 package io.flipstore.client.internal.transport;
-import java.util.function.BooleanSupplier;
 
 import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.ServerState;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when the connection of one {@link Endpoint} opens without a lookup, is pinged and closes.

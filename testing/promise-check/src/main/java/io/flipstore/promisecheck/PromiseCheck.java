@@ -143,10 +143,6 @@ public final class PromiseCheck implements Callable<Integer> {
       int processCount = Math.min(maxProcessCount, scenario.getShape().getNodeCount() + 2);
       if (scenario.getOptions().isUpgrade() && oldInstallationDirectory == null) {
         System.out.println("SKIP " + scenario.getName() + ": needs --old-installation");
-      } else if (scenario.getOptions().mixesReleases()
-          && new Installation(requireNonNull(oldInstallationDirectory)).isFirstRelease()) {
-        System.out.println(
-            "SKIP " + scenario.getName() + ": needs an --old-installation of 0.2.0 or later");
       } else {
         processPermits.acquire(processCount);
         results.add(

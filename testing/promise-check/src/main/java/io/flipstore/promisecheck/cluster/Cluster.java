@@ -152,6 +152,7 @@ public final class Cluster {
         "-cJf",
         archive.toString(),
         "--sparse",
+        "--exclude=disks/blob-service/reserve", // 4 MiB of random bytes, which a start recreates.
         "--sort=name",
         "--numeric-owner",
         "-C",
@@ -200,6 +201,12 @@ public final class Cluster {
   /** Restarts the nodes on the installation under test. Commands keep their installation. */
   public void upgradeNodes(String... selectors) {
     upgradedNodes.addAll(getNodes(selectors));
+    restartNodes(selectors);
+  }
+
+  /** Restarts the nodes on the old installation. */
+  public void downgradeNodes(String... selectors) {
+    getNodes(selectors).forEach(upgradedNodes::remove);
     restartNodes(selectors);
   }
 

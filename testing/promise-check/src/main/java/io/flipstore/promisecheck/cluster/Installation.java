@@ -30,11 +30,6 @@ public record Installation(Path directory) {
     return commandLine;
   }
 
-  /** Release 0.2.0 also prints the version 0.1.0, but has the {@code dataset} command. */
-  public boolean isFirstRelease() {
-    return !runCommand("--help").contains("dataset");
-  }
-
   /** Returns whether its manual has {@code client.cache_size}, which older releases refuse. */
   boolean hasClientCache() {
     Path page = directory.resolve("docs/reference/client.md");

@@ -60,8 +60,7 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
             Stream.of(
                     PlantedViolations.class,
                     OldState.class,
-                    FileSystemScenarios.class,
-                    DiskUpgradeScenarios.class)
+FileSystemScenarios.class)
                 .flatMap(ScenarioDefinition::streamDefinitions))
         .filter(definition -> definition.getName().startsWith(prefix))
         .toList();

@@ -1,6 +1,7 @@
 package io.flipstore.promisecheck.scenarios;
 
 import static io.flipstore.promisecheck.check.Conditions.expectTrue;
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
 import static io.flipstore.promisecheck.history.Content.FIRST;
 import static io.flipstore.promisecheck.history.Content.OTHER;
 import static io.flipstore.promisecheck.history.Content.TABLE;
@@ -17,14 +18,14 @@ import io.flipstore.promisecheck.load.Load;
 import java.util.List;
 
 /**
- * Upgrades from release 0.2.0 or later in several orders, with swaps while releases are mixed. Only
- * a gateway's own restart may fail lookups.
+ * Upgrades from the previous release in several orders, with swaps while releases are mixed. Only a
+ * gateway's own restart may fail lookups.
  */
 record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
   private static final int MAX_ELECTION_COUNT = 8;
 
   /** {@code helm upgrade} replaces applications, sidecars and coordinators before any server. */
-  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true, mixesReleases = true)
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true)
   void upgradeInHelmOrder() {
     load.getCallers().startJavaCallers();
     cluster.upgradeCommands();
@@ -42,12 +43,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     swapToGeneration(6);
   }
 
-  @Scenario(
-      coordinatorCount = 3,
-      hasTls = true,
-      isUpgrade = true,
-      mixesReleases = true,
-      usesOldClient = true)
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true, usesOldClient = true)
   void upgradeInReverseHelmOrder() {
     load.getCallers().startJavaCallers();
     cluster.upgradeNodes("blob-service", "server-b");
@@ -62,8 +58,55 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     swapToGeneration(5);
   }
 
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true)
+  void upgradeInHelmOrderWithBlockedDatagrams() {
+    cluster.blockDatagrams();
+    upgradeInHelmOrder();
+    waitForGatewayServers("fallback");
+  }
+
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true, usesOldClient = true)
+  void upgradeInReverseHelmOrderWithBlockedDatagrams() {
+    cluster.blockDatagrams();
+    upgradeInReverseHelmOrder();
+    waitForGatewayServers("fallback");
+  }
+
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true)
+  void upgradeCoordinatorsLast() {
+    upgradeAllButCoordinators();
+    swapDuring(3, () -> cluster.upgradeNodes("coordinator"));
+    waitForGatewayServers("datagram");
+    finalizeUpgrade();
+  }
+
+  /** The first upgraded leader makes all servers offer datagrams at once. */
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true)
+  void upgradeCoordinatorsLastWithBlockedDatagrams() {
+    cluster.blockDatagrams();
+    upgradeAllButCoordinators();
+    swapDuring(3, () -> cluster.upgradeNodes("coordinator"));
+    waitForGatewayServers("fallback");
+    finalizeUpgrade();
+  }
+
+  /** Upgraded clients send datagrams when the cluster starts to return to the old release. */
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true)
+  void upgradeAndDowngrade() {
+    upgradeAllButCoordinators();
+    cluster.upgradeNodes("coordinator");
+    swapToGeneration(3);
+    waitForGatewayServers("datagram");
+    cluster.downgradeNodes("server-c");
+    swapDuring(4, () -> cluster.downgradeNodes("coordinator"));
+    cluster.downgradeNodes("server-a", "server-b", "blob-service");
+    cluster.downgradeCommands();
+    operator.rollBackTo(getSimilarContent(3), "--wait");
+    swapToGeneration(5);
+  }
+
   /** Old members must form a quorum on, and finish the swaps of, an upgraded leader's state. */
-  @Scenario(coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
+  @Scenario(coordinatorCount = 3, isUpgrade = true)
   void upgradeWithAlternatingLeaders() {
     load.getCallers().startJavaCallers();
     cluster.upgradeCommands();
@@ -95,7 +138,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     cluster.startNodes(upgraded);
   }
 
-  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
+  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true)
   void upgradeCommandsFirst() {
     cluster.upgradeCommands();
     runCommands(2);
@@ -103,7 +146,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     runServerAndDatasetCommands();
   }
 
-  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
+  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true)
   void upgradeCommandsLast() {
     cluster.upgradeNodes("blob-service", "coordinator", "server");
     // The old builder must also accept a live build of the new one as its base.
@@ -112,6 +155,29 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     cluster.downgradeCommands();
     runCommands(3);
     runServerAndDatasetCommands();
+  }
+
+  private void upgradeAllButCoordinators() {
+    load.getCallers().startJavaCallers();
+    cluster.upgradeCommands();
+    upgradeGateway(FIRST);
+    swapDuring(2, () -> cluster.upgradeNodes("blob-service", "server"));
+  }
+
+  /** Raises the feature level, swaps, and returns to a build from before the upgrade. */
+  private void finalizeUpgrade() {
+    runTextCommand("finalize-upgrade");
+    swapToGeneration(4);
+    operator.rollBackTo(FIRST, "--to=1", "--wait");
+    load.expectServed(FIRST);
+  }
+
+  /** Waits until the gateway uses {@code transport}, datagram or fallback, for every server. */
+  private void waitForGatewayServers(String transport) {
+    String metric = "flipstore_gateway_" + transport + "_servers";
+    int serverCount = cluster.getNodes("server").size();
+    waitUntil(
+        metric + " is " + serverCount, () -> cluster.sumMetric(metric, "gateway") == serverCount);
   }
 
   /** Runs the commands for one table. They publish {@code generation} and the next one. */

@@ -55,8 +55,22 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
     state.restoreAndCheckState();
   }
 
+  @Scenario(coordinatorCount = 3, startsStopped = true)
+  void upgradeFromFixtureOfFourthRelease() throws IOException {
+    OldState state = new OldState(cluster, operator, load);
+    state.extractFixture("e95a4f1a");
+    state.upgradeAndCheckState();
+  }
+
+  @Scenario(coordinatorCount = 3, startsStopped = true)
+  void upgradeByRestoreOfFourthRelease() throws IOException {
+    OldState state = new OldState(cluster, operator, load);
+    state.extractFixture("e95a4f1a");
+    state.restoreAndCheckState();
+  }
+
   /** The old gateway stands for the deployed clients, which are upgraded last. */
-  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
+  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true)
   void upgradeOneNodeAtATime() {
     cluster.upgradeInstallation();
     cluster.restartNodes("blob-service", "server");
@@ -77,7 +91,6 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
       coordinatorCount = 3,
       hasTls = true,
       isUpgrade = true,
-      mixesReleases = true,
       usesOldClient = true)
   void upgradeUnderOldClients() {
     load.getCallers().startJavaCallers();

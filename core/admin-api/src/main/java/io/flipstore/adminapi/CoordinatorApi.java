@@ -56,13 +56,6 @@ public final class CoordinatorApi {
   public static final String SERVERS_PATH = "/v1/servers/";
   public static final String ZONES_PATH = "/v1/zones/";
 
-  /**
-   * Follows the path of a publish, dry run, stage or unstage request that has a condition. A leader
-   * of release 0.2.0 would ignore the condition, but lacks this path. Release 0.3.0 lacks it only
-   * for unstage.
-   */
-  public static final String CONDITIONAL_SUFFIX = "/conditional";
-
   private CoordinatorApi() {}
 
   /** Returns {@code path} with the query that states this release's API version. */

@@ -136,7 +136,7 @@ public final class CoordinatorClient {
       client.sendRequest("POST", coordinator.address(), path, batch, PROBE_TIMEOUT);
       return true;
     } catch (HttpException e) {
-      return true; // An older release lacks the route, and would refuse a retry too.
+      return true; // It would refuse a retry too.
     } catch (IOException e) {
       return false;
     }
@@ -173,18 +173,12 @@ public final class CoordinatorClient {
 
   /** Sends the request once. {@link SwapWaiter#publish} repeats it until it is decided. */
   public PublishResult requestPublish(PublishRequest request) {
-    return callWithChange(
-        selectPath(CoordinatorApi.PUBLISH_PATH, request.ifVersion() != null),
-        request,
-        PublishResult.class);
+    return callWithChange(CoordinatorApi.PUBLISH_PATH, request, PublishResult.class);
   }
 
   /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
   public PublishResult requestDatasetPublish(DatasetPublishRequest request) {
-    return callWithChange(
-        selectPath(CoordinatorApi.PUBLISH_DATASET_PATH, request.ifVersion() != null),
-        request,
-        PublishResult.class);
+    return callWithChange(CoordinatorApi.PUBLISH_DATASET_PATH, request, PublishResult.class);
   }
 
   /** Creates or extends a dataset. Repeat the call while the result has a wait reason. */
@@ -194,46 +188,13 @@ public final class CoordinatorClient {
 
   /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
   public PublishResult requestStage(StageRequest request) {
-    return callWithChange(
-        selectPath(CoordinatorApi.STAGE_PATH, request.keepsOtherBuild()),
-        request,
-        PublishResult.class);
+    return callWithChange(CoordinatorApi.STAGE_PATH, request, PublishResult.class);
   }
 
-  /**
-   * Removes the build from the servers if it is the table's staged build. Fails with {@code
-   * API_VERSION_MISMATCH} under a leader of release 0.2.0, which would remove any staged build.
-   */
+  /** Removes the build from the servers if it is the table's staged build. */
   public void unstageBuild(String table, BuildId buildId) {
-    String path = getTablePath(table) + "/unstage";
-    UnstageRequest request = new UnstageRequest(buildId);
-    try {
-      connection.sendChange(selectPath(path, /* hasCondition= */ true), request, retryTimeout);
-    } catch (AdminException e) {
-      // Release 0.3.0 lacks that path too, but checks the id.
-      if (e.getCode() != Code.API_VERSION_MISMATCH || !hasDatasetRoute(table)) {
-        throw e;
-      }
-      connection.sendChange(path, request, retryTimeout);
-    }
-  }
-
-  /** Removes the table's staged build from the servers, whichever it is. */
-  public void unstageAnyBuild(String table) {
-    sendCommand(getTablePath(table) + "/unstage");
-  }
-
-  /** Returns false under a leader of release 0.2.0. */
-  private boolean hasDatasetRoute(String table) {
-    try {
-      connection.sendRequest(CoordinatorApi.DATASETS_PATH + table, null, retryTimeout);
-      return true;
-    } catch (AdminException e) {
-      if (e.getCode() != Code.NOT_FOUND && e.getCode() != Code.API_VERSION_MISMATCH) {
-        throw e;
-      }
-      return e.getCode() == Code.NOT_FOUND;
-    }
+    connection.sendChange(
+        getTablePath(table) + "/unstage", new UnstageRequest(buildId), retryTimeout);
   }
 
   /** Returns the dataset that {@code dataset create} gave this name, if there is one. */
@@ -245,8 +206,7 @@ public final class CoordinatorClient {
               null,
               DatasetDefinition.class));
     } catch (AdminException e) {
-      // Release 0.2.0 lacks the route.
-      if (e.getCode() == Code.NOT_FOUND || e.getCode() == Code.API_VERSION_MISMATCH) {
+      if (e.getCode() == Code.NOT_FOUND) {
         return Optional.empty();
       }
       throw e;
@@ -260,8 +220,7 @@ public final class CoordinatorClient {
 
   /** Returns what {@link #requestPublish} would answer, or empty while the bucket is being read. */
   public Optional<PublishResult> requestDryRun(PublishRequest request) {
-    return findResult(
-        selectPath(CoordinatorApi.DRY_RUN_PATH, request.ifVersion() != null), request);
+    return findResult(CoordinatorApi.DRY_RUN_PATH, request);
   }
 
   /** Sends the request once. {@link SwapWaiter#rollBack} repeats it until it is decided. */
@@ -433,10 +392,6 @@ public final class CoordinatorClient {
     return new AdminException(
         Code.INTERNAL_ERROR,
         "The coordinator sent an invalid " + type.getSimpleName() + ": " + Errors.describe(cause));
-  }
-
-  private static String selectPath(String path, boolean hasCondition) {
-    return hasCondition ? path + CoordinatorApi.CONDITIONAL_SUFFIX : path;
   }
 
   private static String getTablePath(String table) {

@@ -23,7 +23,6 @@ final class TicketedRequest {
       "&" + CoordinatorApi.REQUEST_ID_PARAMETER + "=" + UUID.randomUUID();
   private long ticketExpiryNanos = System.nanoTime();
 
-  /** A leader of release 0.3.0 asks for no ticket, and applies the first copy. */
   byte[] sendWithTicket(Sender sender) throws IOException {
     try {
       return sender.sendCopy(idQuery);

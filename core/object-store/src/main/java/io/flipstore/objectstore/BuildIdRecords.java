@@ -12,10 +12,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/**
- * Encodes the objects under {@code build-ids/}. Releases 0.2.0 and 0.3.0 compare a record's bytes
- * with those of {@link #encodeBinding}, so they refuse the build of a retired or damaged one.
- */
+/** Encodes the objects under {@code build-ids/}. */
 final class BuildIdRecords {
   private static final Pattern RETIREMENT =
       Pattern.compile(", \"retired_after_version\": ([0-9]{1,18})}\n\\z");

@@ -17,7 +17,7 @@ public final class BuildMarker implements AutoCloseable {
   /** A build without any write for this long is abandoned. */
   public static final Duration EXPIRY = Duration.ofHours(1);
 
-  /** The same for a purge, which must not wait that long. Release 0.1.0 writes once a minute. */
+  /** The same for a purge, which must not wait that long. */
   public static final Duration PURGE_EXPIRY = Duration.ofSeconds(75);
 
   static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);

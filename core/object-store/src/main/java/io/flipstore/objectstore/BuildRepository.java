@@ -193,9 +193,8 @@ public final class BuildRepository {
   }
 
   /**
-   * Records that the build is about to be deleted, which makes a leader of any release from 0.2.0
-   * refuse it, and builders refuse its id. Writes nothing if the id is bound to another build,
-   * which has the same effect.
+   * Records that the build is about to be deleted, which makes every leader refuse it, and builders
+   * refuse its id. Writes nothing if the id is bound to another build, which has the same effect.
    *
    * @param highestVersion the highest version number that the build's table has issued
    */

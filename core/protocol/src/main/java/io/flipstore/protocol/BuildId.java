@@ -14,8 +14,8 @@ public record BuildId(long value) implements Comparable<BuildId> {
   }
 
   /**
-   * Returns an id with 32 random bits and a 32-bit fingerprint of {@code idempotencyKey}. A publish
-   * record of release 0.3.0 has no key, but has the id.
+   * Returns an id with 32 random bits and a 32-bit fingerprint of {@code idempotencyKey}. A restore
+   * can lose the key of a publish, but not its build id.
    */
   public static BuildId createRandomForKey(String idempotencyKey) {
     return addKeyFingerprint(new SecureRandom().nextInt(), idempotencyKey);

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.linesOf;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.DropResult;
 import io.flipstore.adminapi.admin.IdempotencyKey;
 import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.PurgeRequest;
 import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.admin.UnstageRequest;
 import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.adminapi.heartbeat.LookupReportBatch;
@@ -23,12 +26,14 @@ import io.flipstore.coordinator.ensemble.DiskImage;
 import io.flipstore.coordinator.ensemble.StateHeader;
 import io.flipstore.coordinator.gate.MemberReport;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.FleetRecord;
+import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * During an upgrade, processes of release 0.2.0 read what this release writes. They ignore a new
+ * During an upgrade, processes of release 0.4.0 read what this release writes. They ignore a new
  * property, but fail on a new enum value and misread a property that was removed or changed.
  */
 class JsonCompatibilityTest {
@@ -43,6 +48,8 @@ class JsonCompatibilityTest {
       List.of(
           ClusterState.class,
           TableSettings.class,
+          TableHistory.class,
+          FleetRecord.class,
           StateHeader.class,
           ClusterStatus.class,
           DatasetStatus.class,
@@ -59,13 +66,16 @@ class JsonCompatibilityTest {
           StageRequest.class,
           RollbackRequest.class,
           IdempotencyKey.class,
+          UnstageRequest.class,
+          DropResult.class,
+          PurgeRequest.class,
           PurgeResult.class,
           RestoreRequest.class,
           RestoreResult.class);
 
   @Test
   void keepsEveryPropertyAndEnumOfThePreviousRelease() {
-    List<String> previous = linesOf(getClass().getResource("/json-schema-0.2.0.txt"));
+    List<String> previous = linesOf(getClass().getResource("/json-schema-0.4.0.txt"));
 
     assertThat(previous).isNotEmpty();
     assertThat(

@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the leader concludes from leases that it cannot revoke. */
 class LeaseScenarioTest extends ScenarioFixture {
@@ -120,21 +119,6 @@ class LeaseScenarioTest extends ScenarioFixture {
     cluster.isolatedZones.clear();
     cluster.scheduler.runFor(MINUTE_MILLIS);
     assertThat(getTableStatus().activeVersions().values()).allMatch(version -> version > 1);
-  }
-
-  @Test
-  @ExpectedToFail("Neither the state of release 0.3.0 nor a restarted server knows the duration")
-  void leaderKnowsLongerLeasesThatNoServerReports() {
-    swapTo(createSmallBuild());
-    cluster.isolatedZones.addAll(List.of("a", "b"));
-    getServersOfZone("c").forEach(SimulatedServer::killProcess);
-    getServersOfZone("c").forEach(SimulatedServer::startProcess);
-    ClusterState state = cluster.committedState;
-    cluster.committedState = new ClusterState(state.servers(), state.tables(), state.placements());
-    cluster.leader.isStopped = true;
-    shortenDeadline();
-    waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
-    assertThat(getServersOfZone("a")).noneMatch(SimulatedServer::hasLease);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.status.PublishResult;
-import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores from a history that predates the publishes of a leader of release 0.3.0. */
 class MixedReleaseRestoreTest extends ScenarioFixture {
@@ -41,15 +39,6 @@ class MixedReleaseRestoreTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "Only the lost disks had the key of a build that 'push' of this release did not make")
-  void retryReportsTheVersionThatAReleasedLeaderAccepted() {
-    PublishRequest request = restoreAfterReleasedPublish(BuildId.createRandom());
-
-    assertThat(cluster.publishBuild(request).version()).isEqualTo(2);
-  }
-
-  @Test
   void buildThatAReleasedLeaderRolledBackIsNoDefaultTarget() {
     BuildDescription good = createSmallBuild();
     swapTo(good);
@@ -71,15 +60,6 @@ class MixedReleaseRestoreTest extends ScenarioFixture {
     assertThat(cluster.restoreWarnings).anyMatch(text -> text.contains("Apply its drains again"));
   }
 
-  @Test
-  @ExpectedToFail("Release 0.3.0 stores a drain only on the coordinators' disks")
-  void drainUnderAReleasedLeaderSurvives() {
-    restoreAfterReleasedLeader(() -> getReconciler().drainServer("server-0"));
-
-    assertThat(getReconciler().getServerStatus("server-0").health())
-        .isEqualTo(ServerHealth.DRAINED);
-  }
-
   private void restoreAfterReleasedLeader(Runnable commands) {
     cluster.scheduler.runFor(2_000);
     Map<String, Snapshot<TableRecord>> histories = Map.copyOf(cluster.blobStore.tableSnapshots);
@@ -95,7 +75,7 @@ class MixedReleaseRestoreTest extends ScenarioFixture {
     cluster.scheduler.runFor(MINUTE_MILLIS);
   }
 
-  private PublishRequest restoreAfterReleasedPublish(BuildId buildId) {
+  private void restoreAfterReleasedPublish(BuildId buildId) {
     swapTo(createSmallBuild());
     cluster.scheduler.runFor(2_000);
     Snapshot<TableRecord> history = cluster.blobStore.tableSnapshots.get(TABLE);
@@ -111,6 +91,5 @@ class MixedReleaseRestoreTest extends ScenarioFixture {
 
     cluster.restoreFromWitnesses();
     cluster.scheduler.runFor(MINUTE_MILLIS);
-    return request;
   }
 }

@@ -195,19 +195,6 @@ class OldDiskRestoreScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail("Release 0.3.0 does not mark its routing, which then looks like one after a drop")
-  void tableThatTheOldDiskOfAReleasedLeaderLackedIsServed() {
-    copyDisk();
-    BuildDescription build = createSmallBuild();
-    swapTo(build);
-
-    runOldReleasedLeader();
-    restoreCoordinators();
-
-    assertThat(getServedBuilds(TABLE)).containsOnly(build.buildId());
-  }
-
-  @Test
   void advisedRollbacksServeADatasetWhoseJoinWasInterrupted() {
     copyDisk();
     BuildDescription first = createSmallBuild();

@@ -48,9 +48,8 @@ class SavedVersionScenarioTest extends ScenarioFixture {
     assertThat(assertOutcome(6, SwapOutcome.LIVE).buildId()).isEqualTo(build.buildId());
   }
 
-  /** A leader of release 0.3.0 commits a reserved version only when it writes its record. */
   @Test
-  void retryIsNotStoredAsRecordedBeforeItsCommit() {
+  void newLeaderCommitsARetryThatIsAlreadyRecorded() {
     swapTo(createSmallBuild());
     cluster.startSwap(TABLE, createLargeBuild(60));
     cluster.scheduler.runFor(5_000);
@@ -58,7 +57,8 @@ class SavedVersionScenarioTest extends ScenarioFixture {
     waitUntilActive("c", 3);
     VersionRecord retry = cluster.committedState.tables().getFirst().versions().getLast();
     assertThat(retry.stage()).isEqualTo(VersionState.RESERVED);
-    assertThat(retry.flags()).doesNotContain(VersionRecord.Flag.RECORDED);
+    assertThat(retry.flags()).contains(VersionRecord.Flag.RECORDED);
+    cluster.electLeader();
     assertOutcome(4, SwapOutcome.LIVE);
   }
 

@@ -1,7 +1,6 @@
 package io.flipstore.adminapi.admin;
 
 import io.flipstore.adminapi.status.ProcessStatus;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,4 @@ public record CoordinatorStatus(
     String address,
     CoordinatorRole role,
     @Nullable String reason,
-    ProcessStatus process) {
-  public CoordinatorStatus {
-    process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN);
-  }
-}
+    ProcessStatus process) {}

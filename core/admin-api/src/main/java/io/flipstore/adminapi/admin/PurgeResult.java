@@ -2,7 +2,6 @@ package io.flipstore.adminapi.admin;
 
 import io.flipstore.protocol.BuildId;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The result of one step of a purge.
@@ -20,12 +19,6 @@ public record PurgeResult(
     List<BuildId> unfinishedBuildIds,
     List<BuildId> keptBuildIds,
     List<BuildId> stoppedPushBuildIds) {
-  public PurgeResult {
-    unfinishedBuildIds = Objects.requireNonNullElse(unfinishedBuildIds, List.of());
-    keptBuildIds = Objects.requireNonNullElse(keptBuildIds, List.of());
-    stoppedPushBuildIds = Objects.requireNonNullElse(stoppedPushBuildIds, List.of());
-  }
-
   /** The result of a step that has not examined the bucket. */
   public PurgeResult(List<BuildId> buildIds) {
     this(buildIds, false, List.of(), List.of(), List.of());

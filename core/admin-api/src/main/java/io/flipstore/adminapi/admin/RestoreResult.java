@@ -1,7 +1,6 @@
 package io.flipstore.adminapi.admin;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * What a restore recovered.
@@ -16,8 +15,4 @@ public record RestoreResult(
     int serverCount,
     List<String> tables,
     List<String> unreadableObjects,
-    List<String> warnings) {
-  public RestoreResult {
-    warnings = Objects.requireNonNullElse(warnings, List.of()); // Release 0.3.0 omits it.
-  }
-}
+    List<String> warnings) {}

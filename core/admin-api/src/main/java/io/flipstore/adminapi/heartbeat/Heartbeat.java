@@ -2,7 +2,6 @@ package io.flipstore.adminapi.heartbeat;
 
 import io.flipstore.adminapi.status.ProcessStatus;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param isStopping whether the process should leave rotation: it is shutting down, or its
  *     certificate has expired
  * @param routingRevision the revision that the server holds now; the response has the updates since
- * @param routingDigests {@code RoutingLog.getDigests()} at that revision; null from older releases
+ * @param routingDigests {@code RoutingLog.getDigests()} at that revision; null in a delta with the
+ *     revision of its base
  * @param highestRevision the highest revision that this data directory has ever seen
  * @param builds the builds that the server holds or is downloading
  * @param versions the versions on which the server holds a lease
@@ -38,10 +38,6 @@ public record Heartbeat(
     ProcessStatus process,
     boolean acceptsDatagrams,
     @Nullable TrafficReport traffic) {
-  public Heartbeat {
-    process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN);
-  }
-
   /** Returns a copy without users' keys, which may be kept. */
   public Heartbeat withoutTraffic() {
     return copyWith(routingDigests, builds, null);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isIncomplete whether some partition of the dataset's version has yet to be verified by any
  *     server, so that no client may be sent to it
  * @param slackMillis the part of {@code deadlineRemainingMillis} that the download should leave
- *     unused; null before release 0.3.0
+ *     unused; null if that is null
  * @param canaryShare null unless an older version is still activated, and up to release 0.4.0
  */
 @JsonInclude(NON_NULL)

@@ -2,15 +2,12 @@ package io.flipstore.adminapi.heartbeat;
 
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What clients have reported to one server since its previous batch. Servers of release 0.2.0 send
- * only {@code reports}.
+ * What clients have reported to one server since its previous batch.
  *
  * @param reports results of {@link LookupReport#toBytes}
  * @param agesMillis the age of each report at {@code createdAtMillis}
@@ -19,15 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param id random, and the same in a retry
  */
 public record LookupReportBatch(
-    List<byte[]> reports,
-    List<Long> agesMillis,
-    @Nullable Long createdAtMillis,
-    @Nullable Long id) {
+    List<byte[]> reports, List<Long> agesMillis, Long createdAtMillis, Long id) {
   public LookupReportBatch {
+    Objects.requireNonNull(createdAtMillis, "created_at_millis is required");
+    Objects.requireNonNull(id, "id is required");
     reports = List.copyOf(reports);
-    agesMillis =
-        List.copyOf(
-            Objects.requireNonNullElse(agesMillis, Collections.nCopies(reports.size(), 0L)));
+    agesMillis = List.copyOf(agesMillis);
     if (agesMillis.size() != reports.size() || agesMillis.stream().anyMatch(age -> age < 0)) {
       throw new IllegalArgumentException(
           "ages_millis must have " + reports.size() + " non-negative elements");

@@ -1,7 +1,6 @@
 package io.flipstore.adminapi.heartbeat;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param downloadedBytes the bytes received from the blob store and from peers
  * @param downloadMillis the time during which a download was running, waits for a turn excluded
  * @param readLatencyP99Micros the 99th percentile of recent disk reads for lookups
- * @param disks empty from a server of 0.2.0
  * @param pacedBytesPerSecond the rate to which it now limits downloads for the sake of lookups, or
  *     null
  */
@@ -29,6 +27,6 @@ public record ServerResources(
     List<DiskReport> disks,
     @Nullable Long pacedBytesPerSecond) {
   public ServerResources {
-    disks = List.copyOf(Objects.requireNonNullElse(disks, List.of()));
+    disks = List.copyOf(disks);
   }
 }

@@ -20,11 +20,6 @@ public record ProcessStatus(
   /** The status of a process that has not reported one. */
   public static final ProcessStatus UNKNOWN = new ProcessStatus("unknown", false, null, 0);
 
-  public ProcessStatus {
-    // Release 0.2.0 reports "0.1.0", and release 0.1.0 reports no process status.
-    softwareVersion = "0.1.0".equals(softwareVersion) ? "0.2.0" : softwareVersion;
-  }
-
   public static ProcessStatus describeProcess(NodeContext node) {
     boolean isExpired = node.isCertificateExpired();
     return new ProcessStatus(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredBytes the disk space that the build takes over all replicas
  * @param requiredBytesPerServer the largest share of one server
  * @param estimatedMillis the estimated duration of the swap
- * @param phase a {@link SwapPhase} when {@code state} is WAITING; null from releases before 0.3.0
+ * @param phase a {@link SwapPhase} when {@code state} is WAITING
  * @param changes for a dry run, one entry for each table that has a version
  */
 public record PublishResult(

@@ -2,7 +2,6 @@ package io.flipstore.adminapi.status;
 
 import io.flipstore.adminapi.heartbeat.ServerResources;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +29,4 @@ public record ServerStatus(
     @Nullable ServerResources resources,
     List<String> problems,
     List<String> fallbacks,
-    ProcessStatus process) {
-  public ServerStatus {
-    process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN); // Absent in 0.1.0.
-  }
-}
+    ProcessStatus process) {}

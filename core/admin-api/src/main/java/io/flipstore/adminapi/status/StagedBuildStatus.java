@@ -2,7 +2,6 @@ package io.flipstore.adminapi.status;
 
 import io.flipstore.protocol.BuildId;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +22,4 @@ public record StagedBuildStatus(
     boolean isReady,
     List<String> incompleteZones,
     List<ZoneProgress> zones,
-    List<SwapBlocker> blockers) {
-  public StagedBuildStatus {
-    incompleteZones = Objects.requireNonNullElse(incompleteZones, List.of()); // Absent in 0.2.0.
-  }
-}
+    List<SwapBlocker> blockers) {}

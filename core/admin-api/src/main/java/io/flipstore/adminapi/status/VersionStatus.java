@@ -3,7 +3,6 @@ package io.flipstore.adminapi.status;
 import io.flipstore.protocol.BuildId;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataset the dataset that issued the version; null for a lone table
  * @param datasetBuilds the build of every table in the version; empty for a lone table
- * @param phase a {@link SwapPhase} while the outcome is pending; null from releases before 0.3.0
+ * @param phase a {@link SwapPhase} while the outcome is pending
  * @param reason what a pending swap waits for, or why a finished one did not go live
  * @param replacement null unless the outcome is LIVE and the builds are no longer the published
  *     ones
@@ -52,8 +51,4 @@ public record VersionStatus(
     @Nullable SwapLatency latency,
     @Nullable Long retryVersion,
     boolean isSuppression,
-    int suppressedKeyCount) {
-  public VersionStatus {
-    datasetBuilds = Objects.requireNonNullElse(datasetBuilds, Map.of()); // Absent in 0.1.0.
-  }
-}
+    int suppressedKeyCount) {}

@@ -11,8 +11,8 @@ import java.util.Map;
  * The payload of {@link FrameType#REPORT}: the zone, then table names with their histograms. The
  * counts are those since the sender's previous report.
  *
- * <p>An entry with an empty table name holds {@code ageMillis}, followed by four zero bytes.
- * Release 0.2.0 reads that as the histogram of an unknown table, which it ignores.
+ * <p>An entry with an empty table name holds {@code ageMillis}, followed by four zero bytes, so it
+ * has the layout of a histogram.
  *
  * @param zone the zone of the callers, or the empty string for none
  * @param ageMillis how long before the report was sent its last call ended

@@ -60,10 +60,10 @@ public final class ApiRouter {
         });
   }
 
-  /** Adds a POST route with and without {@link CoordinatorApi#CONDITIONAL_SUFFIX}. */
+  /** Adds a POST route with and without the suffix that commands of release 0.4.0 may append. */
   void addConditionalRoute(String path, HttpService.JsonHandler handler) {
     addRoute("POST", path, handler);
-    addRoute("POST", path + CoordinatorApi.CONDITIONAL_SUFFIX, handler);
+    addRoute("POST", path + "/conditional", handler);
   }
 
   /** Adds a route whose handler sends its own response. */

@@ -104,7 +104,12 @@ final class HeartbeatRoute {
   private static void checkHeartbeat(Heartbeat heartbeat) {
     ServerIdentity identity = heartbeat.identity();
     requireFields(
-        "heartbeat", identity, heartbeat.resources(), heartbeat.builds(), heartbeat.versions());
+        "heartbeat",
+        identity,
+        heartbeat.resources(),
+        heartbeat.builds(),
+        heartbeat.versions(),
+        heartbeat.process());
     requireFields(
         "identity",
         identity.clusterId(),

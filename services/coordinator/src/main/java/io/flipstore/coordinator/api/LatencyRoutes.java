@@ -11,7 +11,6 @@ import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 
 /** The routes that carry the clients' latency between nodes. They work without a leader. */
 record LatencyRoutes(RoleSource roles, HistoryReplica history) {
@@ -32,11 +31,9 @@ record LatencyRoutes(RoleSource roles, HistoryReplica history) {
         exchange.readJson(LookupReportBatch.class, Exchange.MAX_NODE_BODY_BYTES);
     List<LookupReport> reports = decodeReports(batch);
     LatencyStore store = history.getStore();
-    if (batch.id() == null || store.recordBatchId(batch.id())) {
-      long sentAtMillis =
-          Objects.requireNonNullElse(batch.createdAtMillis(), store.getEpochMillis());
+    if (store.recordBatchId(batch.id())) {
       for (LookupReport report : reports) {
-        store.addReport(report, sentAtMillis);
+        store.addReport(report, batch.createdAtMillis());
         roles.findTerm().ifPresent(term -> term.swapLatency().addReport(report));
       }
     }

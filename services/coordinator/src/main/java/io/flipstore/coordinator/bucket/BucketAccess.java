@@ -19,7 +19,6 @@ public record BucketAccess(BlobStore store, ServiceClient client) {
     return new Report(BucketProbe.canReadBucket(store));
   }
 
-  /** Returns false for a coordinator of release 0.3.0, which lacks the route. */
   public boolean isReadableByPeer(String address) {
     try {
       return client.getJson(address, PATH, Report.class, PEER_TIMEOUT).isReadable();

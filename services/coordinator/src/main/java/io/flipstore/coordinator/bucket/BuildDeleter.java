@@ -226,7 +226,7 @@ public final class BuildDeleter {
   }
 
   private boolean deleteClaimedBuild(String table, BuildId buildId) throws IOException {
-    // Without a retired id, a restored leader, or one of a release up to 0.3.0, refuses the build
+    // Without a retired id, a restored leader refuses the build
     // only once its manifest is gone. So the files are deleted only if this term is proved to have
     // outlasted the manifest.
     String manifestKey = BucketLayout.getManifestKey(table, buildId);

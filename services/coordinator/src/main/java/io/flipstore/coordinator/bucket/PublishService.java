@@ -243,7 +243,7 @@ public final class PublishService {
     }
   }
 
-  /** A restore, or a leader of a release up to 0.3.0, loses the state's record of a deletion. */
+  /** A restore loses the state's record of a deletion. */
   private void checkNoIdRetired(Map<String, BuildId> builds) throws IOException {
     BuildRepository repository = new BuildRepository(store.withLongRetries());
     for (Map.Entry<String, BuildId> build : builds.entrySet()) {

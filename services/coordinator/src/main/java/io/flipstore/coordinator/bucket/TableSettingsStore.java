@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps each table's settings and history in the bucket, for a restore. Thread-safe.
  *
- * <p>Both are in the table's snapshots. The settings are also in {@code settings.json}, which is
- * all that releases up to 0.3.0 read and write. The copy with the higher transaction id applies.
+ * <p>Both are in the table's snapshots. The settings are also in {@code settings.json}, which
+ * replaces a damaged snapshot, and is all that releases up to 0.3.0 wrote. The copy with the higher
+ * transaction id applies.
  */
 final class TableSettingsStore {
   /** Replaces a damaged record, which may have held a freeze and a long retention. */

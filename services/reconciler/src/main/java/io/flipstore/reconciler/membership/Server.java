@@ -220,7 +220,7 @@ public final class Server {
     return resources.diskUsedBytes() + resources.diskFreeBytes() - allocations.getAssignedBytes();
   }
 
-  /** Returns no disks until the server has reported, or if it runs 0.2.0. */
+  /** Returns no disks until the server has reported. */
   public List<DiskReport> getDisks() {
     return heartbeat == null ? List.of() : heartbeat.resources().disks();
   }

@@ -54,8 +54,7 @@ public final class Announcements {
   }
 
   private boolean isAcknowledged(DatasetVersion version) {
-    boolean isRecorded =
-        version.getTableVersions().stream().allMatch(table -> table.hasFlag(Flag.RECORDED));
+    boolean isRecorded = version.isRecorded();
     DatasetVersion live = version.getDataset().findNewest(VersionState.ACTIVE);
     // After the expiry, only a lease of unknown duration lets a server answer from an older
     // version.

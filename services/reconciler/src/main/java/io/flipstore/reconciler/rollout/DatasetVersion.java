@@ -240,8 +240,7 @@ public final class DatasetVersion {
 
   /** Returns whether the bucket has the publish record of each table. */
   boolean isRecorded() {
-    return getTableVersions().stream()
-        .allMatch(version -> version.hasFlag(Flag.RECORDED) || version.hasEarlyRecord);
+    return getTableVersions().stream().allMatch(version -> version.hasFlag(Flag.RECORDED));
   }
 
   /** Returns whether servers download it at full speed while its swap is pending. */
@@ -371,8 +370,7 @@ public final class DatasetVersion {
    * Deletes the version from each table's history, unless it is placed or lacks a publish record.
    */
   void deleteIfObsolete() {
-    if (state == VersionState.REMOVED
-        && tableVersions.stream().allMatch(version -> version.hasFlag(Flag.RECORDED))) {
+    if (state == VersionState.REMOVED && isRecorded()) {
       tableVersions.forEach(version -> version.table.removeVersion(version));
     }
   }

@@ -43,9 +43,6 @@ public final class Version {
   /** When a restart or an outage last discarded results that the canary check still needed. */
   long checkRestartMillis = Timing.DISTANT_PAST;
 
-  /** Whether the bucket has the publish record of this retry, whose commit is not due yet. */
-  boolean hasEarlyRecord;
-
   /** The latest result of {@link CanaryCheck#isAwaitingResults}. */
   boolean isAwaitingCanaryResults;
 

@@ -121,7 +121,7 @@ public final class VersionLedger {
   public List<UnwrittenRecord> getUnwrittenRecords() {
     return cluster.tables.values().stream()
         .flatMap(table -> table.getVersions().stream())
-        .filter(version -> !version.hasFlag(Flag.RECORDED) && !version.hasEarlyRecord)
+        .filter(version -> !version.hasFlag(Flag.RECORDED))
         .map(VersionLedger::createRecord)
         .toList();
   }
@@ -135,11 +135,6 @@ public final class VersionLedger {
   /** Notes one table's publish record. The last record of a reserved version commits it. */
   public void confirmRecord(Version tableVersion) {
     DatasetVersion version = tableVersion.datasetVersion;
-    if (version.getState() == VersionState.RESERVED && isWaitingForRollback(version)) {
-      // A leader of release 0.3.0 would never commit a reserved version that has the flag.
-      tableVersion.hasEarlyRecord = true;
-      return;
-    }
     tableVersion.addFlag(Flag.RECORDED);
     if (version.getState() == VersionState.RESERVED) {
       commitIfDue(version);
@@ -161,8 +156,6 @@ public final class VersionLedger {
       return;
     }
     Dataset dataset = reserved.getDataset();
-    reserved.getTableVersions().forEach(version -> version.addFlag(Flag.RECORDED));
-
     if (reserved.isRollback()) {
       dataset.getVersionsInState(VersionState.ACTIVE).forEach(live -> live.addFlag(Flag.ABANDONED));
     }

@@ -10,7 +10,7 @@ import java.util.Locale;
 
 /** Compares lists of column names, and shortens long ones so that they can still be compared. */
 public final class ColumnNames {
-  /** Shorter lists stay whole, because release 0.3.0 cannot compare a digest. */
+  /** Shorter lists stay whole, so that a refusal can name the columns. */
   private static final int MAX_UNABBREVIATED_CHARS = 2048;
 
   private static final int DIGEST_BYTES = 16;

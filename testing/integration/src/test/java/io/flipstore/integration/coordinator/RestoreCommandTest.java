@@ -98,7 +98,7 @@ class RestoreCommandTest {
     nodes.killNode(BLOB_SERVICE_ID);
     CLUSTER.runInProcess("policy other --retained-build-count 4").assertExitCode(1);
     CLUSTER.runInProcess("publish other --idempotency-key alias-key", liveBuildId).assertSuccess();
-    // A request would fail on the unrecorded policy, and make a 0.2.0 leader remove buildId.
+    // A request would fail on the unrecorded policy.
     CLUSTER.runInProcess("unstage other", liveBuildId).assertSuccess();
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(CLUSTER.runInProcess("unstage other").assertExitCode(1).stderr())

@@ -57,10 +57,7 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
   public static List<ScenarioDefinition> findScenarios(String prefix) {
     return Stream.concat(
             listScenarios().stream(),
-            Stream.of(
-                    PlantedViolations.class,
-                    OldState.class,
-FileSystemScenarios.class)
+            Stream.of(PlantedViolations.class, OldState.class, FileSystemScenarios.class)
                 .flatMap(ScenarioDefinition::streamDefinitions))
         .filter(definition -> definition.getName().startsWith(prefix))
         .toList();

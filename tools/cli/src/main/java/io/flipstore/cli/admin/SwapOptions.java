@@ -34,11 +34,6 @@ final class SwapOptions {
 
   private final String randomKey = IdempotencyKey.createRandom();
 
-  /** Returns whether an earlier command can have had the same key. */
-  boolean hasGivenKey() {
-    return givenKey != null;
-  }
-
   IdempotencyKey getKey(String table) {
     try {
       return new IdempotencyKey(table, Objects.requireNonNullElse(givenKey, randomKey));

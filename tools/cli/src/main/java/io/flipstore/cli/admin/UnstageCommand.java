@@ -47,14 +47,10 @@ final class UnstageCommand extends TableOrDatasetCommand {
       // An unused id removes nothing, but waits until the bucket records an earlier removal.
       client.unstageBuild(table, buildId == null ? BuildId.createRandom() : buildId);
     } catch (AdminException e) {
-      if (e.getCode() == AdminException.Code.BLOB_STORE_ERROR) {
-        failures.add(e);
-      } else if (e.getCode() != AdminException.Code.API_VERSION_MISMATCH
-          || (buildId != null && expectedBuildId != null)) {
+      if (e.getCode() != AdminException.Code.BLOB_STORE_ERROR) {
         throw e;
-      } else if (buildId != null) {
-        client.unstageAnyBuild(table); // A leader of release 0.2.0 checks no id.
       }
+      failures.add(e);
     }
     return new Report(table, buildId);
   }

@@ -14,7 +14,6 @@ class LookupReportingTest {
   @Test
   void clientsOfAZoneReportToAtMostFourOfItsServers() {
     cluster.startServers("a", "a", "a", "a", "a", "a", "a", "a", "a", "a", "a", "a", "b", "b");
-    cluster.servers.forEach(server -> server.acceptsReports = true);
     for (int index = 0; index < 40; index++) {
       cluster.connectClient().get(ScriptedCluster.TABLE, "key");
     }
@@ -26,22 +25,9 @@ class LookupReportingTest {
   }
 
   @Test
-  void serversOfAnOlderReleaseReceiveNoReports() {
-    cluster.startServers("a", "a", "b");
-    cluster.servers.get(2).acceptsReports = true;
-    FlipstoreClient client = cluster.connectClient();
-    cluster.waitForConnections(client);
-    client.get(ScriptedCluster.TABLE, "key");
-
-    ScriptedCluster.waitUntil(() -> LongStream.of(getReportedCounts()).sum() > 0);
-    assertThat(getReportedCounts()).containsExactly(0, 0, 1);
-  }
-
-  @Test
   void failuresDuringAnOutageAreReportedAfterIt() {
     cluster.startServers("a");
     ScriptedServer server = cluster.servers.get(0);
-    server.acceptsReports = true;
     FlipstoreClient client = cluster.connectClient();
     server.simulateCrash();
     assertThatThrownBy(() -> client.get(ScriptedCluster.TABLE, "key"))
@@ -56,14 +42,13 @@ class LookupReportingTest {
   @Test
   void failuresAreNotReportedToIdleServersThatMayBePaused() throws InterruptedException {
     cluster.startServers("a", "b");
-    ScriptedServer collector = cluster.servers.get(1);
-    collector.acceptsReports = true;
-    cluster.setLookupHandlers(lookup -> lookup.sendError(ErrorCode.READ_FAILED, 0));
-    collector.lookupHandler =
-        lookup -> {
-          lookup.sendError(ErrorCode.READ_FAILED, 0);
-          collector.isUnresponsive = true;
-        };
+    for (ScriptedServer server : cluster.servers) {
+      server.lookupHandler =
+          lookup -> {
+            lookup.sendError(ErrorCode.READ_FAILED, 0);
+            server.isUnresponsive = true;
+          };
+    }
     FlipstoreClient client =
         cluster.connectClient(builder -> builder.pingInterval(ScriptedCluster.LONG_DURATION));
     cluster.waitForConnections(client);

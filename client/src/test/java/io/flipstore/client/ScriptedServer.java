@@ -133,7 +133,6 @@ final class ScriptedServer {
   volatile String clusterId = ScriptedCluster.CLUSTER_ID;
   volatile Set<String> acceptedTokens = Set.of("");
   volatile int routingAgeMillis;
-  volatile boolean acceptsReports;
   volatile boolean isPushEnabled = true;
 
   volatile ReadableTables readableTables = ReadableTables.ALL;
@@ -281,7 +280,7 @@ final class ScriptedServer {
         return;
       }
       switch (type) {
-        case HELLO -> sendFrame(new HelloReply(clusterId, id, acceptsReports)::writeFrame);
+        case HELLO -> sendFrame(new HelloReply(clusterId, id)::writeFrame);
         case PING -> sendFrame(out -> Frames.writeHeader(out, FrameType.PONG, requestId, 0));
         case REPORT ->
             LookupReport.readPayload(Frames.slicePayload(frame, 0))

@@ -73,7 +73,7 @@ final class ReportSender {
     }
   }
 
-  /** Keeps the counts while no server answers. Discards them if only older releases do. */
+  /** Keeps the counts while no server answers. */
   void sendReport(long nowNanos) {
     collectCounts(nowNanos);
     Connection collector = findCollector(nowNanos);
@@ -88,7 +88,6 @@ final class ReportSender {
    */
   private boolean confirmCollector(Connection collector, long nowNanos) {
     if (!hasUnsentFailure
-        || !collector.acceptsReports()
         || collector.getNanosSinceInput(nowNanos) < nowNanos - firstFailureNanos) {
       return true;
     }
@@ -101,7 +100,7 @@ final class ReportSender {
   private void writeReports(Connection collector, long nowNanos) {
     List<LookupReport> reports = unsent.drainReports(zone, TimeUnit.NANOSECONDS.toMillis(nowNanos));
     hasUnsentFailure = false;
-    if (!reports.isEmpty() && collector.acceptsReports()) {
+    if (!reports.isEmpty()) {
       long sizeBytes = 0;
       for (LookupReport report : reports) {
         sizeBytes += collector.writeReport(report);
@@ -159,7 +158,7 @@ final class ReportSender {
       if (connection != null
           && connection.isEstablished()
           && connection.getReplyWaitNanos(nowNanos) < MAX_REPLY_WAIT_NANOS) {
-        long rank = computeRank(endpoint) + (connection.acceptsReports() ? 0 : 4L << Integer.SIZE);
+        long rank = computeRank(endpoint);
         if (rank < bestRank) {
           bestRank = rank;
           best = connection;

@@ -418,11 +418,6 @@ final class ModelClient implements ConnectionListener {
     }
 
     @Override
-    public boolean acceptsReports() {
-      return false;
-    }
-
-    @Override
     public int writeReport(LookupReport report) {
       throw new UnsupportedOperationException();
     }

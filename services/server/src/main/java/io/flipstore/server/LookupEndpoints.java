@@ -23,7 +23,6 @@ final class LookupEndpoints {
         new HelloReply(
             node.getConfiguration().getClusterId(),
             node.getId(),
-            /* acceptsReports= */ true,
             /* issuesTickets= */ true),
         node.findCertificate().map(HostCertificate::createNettyContext).orElse(null),
         new TokenAuthorizer(node.getTokenStore(), node.isLookupTokenRequired()),

@@ -55,8 +55,6 @@ public interface Connection {
   /** Asks for a ticket for the current token. The pool's {@link TransportSelector} gets it. */
   void writeTicketRequest(long nowNanos);
 
-  boolean acceptsReports();
-
   /** Returns the number of bytes written. */
   int writeReport(LookupReport report);
 

@@ -61,7 +61,6 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   private boolean isConnected;
   private boolean isEstablished;
   private boolean isGoingAway;
-  private boolean acceptsReports;
   private boolean issuesTickets;
   private volatile boolean isClosed;
   private boolean isAwaitingInput = true;
@@ -183,11 +182,6 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     ticketTokens.add(presentedToken);
     Frames.writeHeader(getOutput(), FrameType.TICKET_REQUEST, Frames.CONNECTION_REQUEST_ID, 0);
     expectInput(nowNanos);
-  }
-
-  @Override
-  public boolean acceptsReports() {
-    return acceptsReports;
   }
 
   @Override
@@ -388,7 +382,6 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
 
   private void handleHelloReply(HelloReply reply, long nowNanos) {
     serverClusterId = reply.clusterId();
-    acceptsReports = reply.acceptsReports();
     issuesTickets = reply.issuesTickets();
     checkClusterId();
     isEstablished = true;

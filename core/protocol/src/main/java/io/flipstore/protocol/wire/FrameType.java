@@ -44,7 +44,7 @@ public enum FrameType {
   LOAD,
   /** The reply that asks to repeat the lookup in {@link Lane#LARGE_VALUE}. No payload. */
   LARGE_VALUE,
-  /** {@link LookupReport}, sent only if {@link HelloReply#acceptsReports}. It has no reply. */
+  /** {@link LookupReport}. It has no reply. */
   REPORT,
   /** Asks for a {@link #TICKET}, only if {@link HelloReply#issuesTickets}. No payload. */
   TICKET_REQUEST,

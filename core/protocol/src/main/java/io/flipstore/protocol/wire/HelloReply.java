@@ -5,17 +5,12 @@ import io.netty.buffer.ByteBuf;
 /**
  * The payload of {@link FrameType#HELLO_REPLY}: the identity of the server.
  *
- * @param acceptsReports whether it knows {@link FrameType#REPORT}
  * @param issuesTickets whether it knows {@link FrameType#TICKET_REQUEST}
  */
 public record HelloReply(
-    String clusterId, String serverId, boolean acceptsReports, boolean issuesTickets) {
+    String clusterId, String serverId, boolean issuesTickets) {
   public HelloReply(String clusterId, String serverId) {
     this(clusterId, serverId, false);
-  }
-
-  public HelloReply(String clusterId, String serverId, boolean acceptsReports) {
-    this(clusterId, serverId, acceptsReports, false);
   }
 
   public void writeFrame(ByteBuf out) {
@@ -26,15 +21,16 @@ public record HelloReply(
         () -> {
           Fields.writeString(out, clusterId);
           Fields.writeString(out, serverId);
-          out.writeBoolean(acceptsReports).writeBoolean(issuesTickets);
+          out.writeBoolean(true); // Without it, clients of release 0.4.0 send no reports.
+          out.writeBoolean(issuesTickets);
         });
   }
 
   public static HelloReply readPayload(ByteBuf payload) {
-    return new HelloReply(
-        Fields.readString(payload),
-        Fields.readString(payload),
-        payload.isReadable() && payload.readBoolean(),
-        payload.isReadable() && payload.readBoolean());
+    String clusterId = Fields.readString(payload);
+    String serverId = Fields.readString(payload);
+    Fields.requireBytes(payload, 1);
+    payload.skipBytes(1);
+    return new HelloReply(clusterId, serverId, payload.isReadable() && payload.readBoolean());
   }
 }

@@ -142,10 +142,11 @@ class LookupReportTest {
   }
 
   @Test
-  void helloReplyOfAnOlderServerAcceptsNoReports() {
+  void helloReplyOfThePreviousReleaseIssuesNoTickets() {
     ByteBuf payload = Unpooled.buffer();
     Fields.writeString(payload, "cluster");
     Fields.writeString(payload, "server");
-    assertThat(HelloReply.readPayload(payload).acceptsReports()).isFalse();
+    payload.writeByte(1);
+    assertThat(HelloReply.readPayload(payload)).isEqualTo(new HelloReply("cluster", "server", false));
   }
 }

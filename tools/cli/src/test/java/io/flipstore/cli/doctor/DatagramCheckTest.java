@@ -39,7 +39,7 @@ class DatagramCheckTest {
             new LookupSettings(1, LookupTransport.NIO, false, new ByteSize(0), 0, bindsUdp),
             new LookupEndpoint(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                new HelloReply("cluster", "server", true, issuesTickets),
+                new HelloReply("cluster", "server", issuesTickets),
                 null,
                 ReadAuthorizer.ALLOW_ALL,
                 () -> keys),

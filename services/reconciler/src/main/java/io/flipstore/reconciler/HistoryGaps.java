@@ -14,6 +14,12 @@ import java.util.stream.Stream;
 public final class HistoryGaps {
   private static final long SKIPPED_VERSION_COUNT = 1_000;
 
+  /**
+   * How many version numbers a restore leaves unused. Far more than a gap skips, since an unseen
+   * rollback may have followed such skips.
+   */
+  public static final long RESTORE_SKIPPED_VERSION_COUNT = 1_000_000;
+
   private final Cluster cluster;
 
   /** The start of the first gap that awaits the bucket's check, or 0. It needs no table. */

@@ -21,9 +21,7 @@ final class LookupEndpoints {
     return new LookupEndpoint(
         address,
         new HelloReply(
-            node.getConfiguration().getClusterId(),
-            node.getId(),
-            /* issuesTickets= */ true),
+            node.getConfiguration().getClusterId(), node.getId(), /* issuesTickets= */ true),
         node.findCertificate().map(HostCertificate::createNettyContext).orElse(null),
         new TokenAuthorizer(node.getTokenStore(), node.isLookupTokenRequired()),
         ticketKeys);

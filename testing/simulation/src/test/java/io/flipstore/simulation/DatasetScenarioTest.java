@@ -11,7 +11,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.reconciler.BuildDescription;
-import io.flipstore.reconciler.StateRestorer;
+import io.flipstore.reconciler.HistoryGaps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +123,7 @@ class DatasetScenarioTest extends ScenarioFixture {
     cluster.restoreFromWitnesses();
 
     assertThat(
-            assertOutcome(3 + StateRestorer.SKIPPED_VERSION_COUNT, SwapOutcome.LIVE)
+            assertOutcome(3 + HistoryGaps.RESTORE_SKIPPED_VERSION_COUNT, SwapOutcome.LIVE)
                 .datasetBuilds())
         .isEqualTo(request.builds());
   }

@@ -13,7 +13,7 @@ import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
-import io.flipstore.reconciler.StateRestorer;
+import io.flipstore.reconciler.HistoryGaps;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -367,7 +367,8 @@ class FleetScenarioTest extends ScenarioFixture {
   void restoreKeepsFilesAndSkipsVersionNumbers() {
     cluster.restoreFromWitnesses();
 
-    assertThat(assertOutcome(StateRestorer.SKIPPED_VERSION_COUNT + 2, SwapOutcome.LIVE).kind())
+    assertThat(
+            assertOutcome(HistoryGaps.RESTORE_SKIPPED_VERSION_COUNT + 2, SwapOutcome.LIVE).kind())
         .isEqualTo(VersionKind.RESTORE);
     assertTwoReplicasInEveryZone();
     assertThat(getMovedBytes()).isZero();

@@ -8,7 +8,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
-import io.flipstore.reconciler.Snapshot;
+import io.flipstore.reconciler.restore.Snapshot;
 import io.flipstore.reconciler.state.TableRecord;
 import java.util.List;
 import java.util.Map;

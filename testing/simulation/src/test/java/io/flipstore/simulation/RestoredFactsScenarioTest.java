@@ -11,7 +11,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.reconciler.BuildDescription;
-import io.flipstore.reconciler.Snapshot;
+import io.flipstore.reconciler.restore.Snapshot;
 import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;

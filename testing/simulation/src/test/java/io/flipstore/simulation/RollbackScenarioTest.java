@@ -10,8 +10,9 @@ import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.reconciler.BuildDescription;
-import io.flipstore.reconciler.StateRestorer;
-import io.flipstore.reconciler.TableWitness;
+import io.flipstore.reconciler.HistoryGaps;
+import io.flipstore.reconciler.restore.StateRestorer;
+import io.flipstore.reconciler.restore.TableWitness;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.TableSettings;
 import java.util.Arrays;
@@ -187,7 +188,7 @@ class RollbackScenarioTest extends ScenarioFixture {
 
     cluster.restoreFromWitnesses();
 
-    assertOutcome(4 + StateRestorer.SKIPPED_VERSION_COUNT, SwapOutcome.LIVE);
+    assertOutcome(4 + HistoryGaps.RESTORE_SKIPPED_VERSION_COUNT, SwapOutcome.LIVE);
     assertThat(getTableStatus().isFrozen()).isTrue();
     assertThat(getReconciler().getTableStatus("unpublished").policy()).isEqualTo(policy);
     assertThatThrownBy(() -> rollBack(null)).hasMessageContaining("no earlier build");

@@ -56,7 +56,7 @@ class SafetyRuleRemovalTest {
   static List<Removal> getRemovals() {
     return List.of(
         new Removal(
-            "reconciler.StateRestorer",
+            "reconciler.restore.StateRestorer",
             "skipUnseenVersions",
             Body.RETURN_FIRST_ARGUMENT,
             P1_ONE_PUBLISHED_BUILD),

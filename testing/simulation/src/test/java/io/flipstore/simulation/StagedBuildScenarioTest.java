@@ -6,7 +6,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.reconciler.BuildDescription;
-import io.flipstore.reconciler.StateRestorer;
+import io.flipstore.reconciler.HistoryGaps;
 import org.junit.jupiter.api.Test;
 
 class StagedBuildScenarioTest extends ScenarioFixture {
@@ -17,7 +17,7 @@ class StagedBuildScenarioTest extends ScenarioFixture {
     cluster.scheduler.runFor(35 * MINUTE_MILLIS);
     swapTo(createSmallBuild());
     cluster.restoreFromWitnesses();
-    assertOutcome(3 + StateRestorer.SKIPPED_VERSION_COUNT, SwapOutcome.LIVE);
+    assertOutcome(3 + HistoryGaps.RESTORE_SKIPPED_VERSION_COUNT, SwapOutcome.LIVE);
     long downloadedBytes = cluster.getDownloadedBytes();
     assertThat(getReconciler().getBuildsToKeep(TABLE)).contains(build.buildId());
 

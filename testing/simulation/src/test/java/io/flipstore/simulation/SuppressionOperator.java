@@ -6,7 +6,7 @@ import io.flipstore.protocol.routing.SuppressionListId;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.reconciler.Snapshot;
+import io.flipstore.reconciler.restore.Snapshot;
 import io.flipstore.reconciler.state.TableRecord;
 import java.util.ArrayList;
 import java.util.HashSet;

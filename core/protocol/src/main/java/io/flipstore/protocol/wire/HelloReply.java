@@ -7,8 +7,7 @@ import io.netty.buffer.ByteBuf;
  *
  * @param issuesTickets whether it knows {@link FrameType#TICKET_REQUEST}
  */
-public record HelloReply(
-    String clusterId, String serverId, boolean issuesTickets) {
+public record HelloReply(String clusterId, String serverId, boolean issuesTickets) {
   public HelloReply(String clusterId, String serverId) {
     this(clusterId, serverId, false);
   }

@@ -147,6 +147,7 @@ class LookupReportTest {
     Fields.writeString(payload, "cluster");
     Fields.writeString(payload, "server");
     payload.writeByte(1);
-    assertThat(HelloReply.readPayload(payload)).isEqualTo(new HelloReply("cluster", "server", false));
+    assertThat(HelloReply.readPayload(payload))
+        .isEqualTo(new HelloReply("cluster", "server", false));
   }
 }

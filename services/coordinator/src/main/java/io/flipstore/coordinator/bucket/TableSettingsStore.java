@@ -12,7 +12,7 @@ import io.flipstore.objectstore.RecordStore;
 import io.flipstore.objectstore.RecordStore.StoredRecord;
 import io.flipstore.objectstore.SuppressionStore;
 import io.flipstore.objectstore.UnreadableRecordException;
-import io.flipstore.reconciler.Snapshot;
+import io.flipstore.reconciler.restore.Snapshot;
 import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.TableSettings;

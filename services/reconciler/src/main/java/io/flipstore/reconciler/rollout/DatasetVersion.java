@@ -8,7 +8,7 @@ import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.reconciler.StateRestorer;
+import io.flipstore.reconciler.HistoryGaps;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.Publication;
@@ -222,7 +222,7 @@ public final class DatasetVersion {
     }
     long restoreMillis = finishedAtMillis;
     return getDataset().getVersions().stream()
-        .filter(later -> later.number > number + StateRestorer.SKIPPED_VERSION_COUNT)
+        .filter(later -> later.number > number + HistoryGaps.RESTORE_SKIPPED_VERSION_COUNT)
         .filter(later ->
             later.tableVersions.getFirst().publication.requestedAtMillis() == restoreMillis)
         .filter(later -> !getBuilds().isEmpty() && later.getBuilds().equals(getBuilds()))

@@ -1,8 +1,9 @@
-package io.flipstore.reconciler;
+package io.flipstore.reconciler.restore;
 
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.SuppressionListId;
+import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableSettings;

@@ -1,4 +1,4 @@
-package io.flipstore.reconciler;
+package io.flipstore.reconciler.restore;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -14,7 +14,8 @@ import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.UnrecordedRollback;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.reconciler.TableWitness.RecordedVersion;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.restore.TableWitness.RecordedVersion;
 import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.StagedBuildRecord;

@@ -1,4 +1,4 @@
-package io.flipstore.reconciler;
+package io.flipstore.reconciler.restore;
 
 /**
  * The bucket's copy of a part of the durable state.

@@ -1,4 +1,4 @@
-package io.flipstore.reconciler;
+package io.flipstore.reconciler.restore;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,8 +1,11 @@
-package io.flipstore.reconciler;
+package io.flipstore.reconciler.restore;
 
 import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.ReconcilerClock;
+import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.FleetRecord;

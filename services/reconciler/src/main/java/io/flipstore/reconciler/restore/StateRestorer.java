@@ -1,4 +1,4 @@
-package io.flipstore.reconciler;
+package io.flipstore.reconciler.restore;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -10,7 +10,9 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.reconciler.TableWitness.RecordedVersion;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.HistoryGaps;
+import io.flipstore.reconciler.restore.TableWitness.RecordedVersion;
 import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.FleetRecord;
@@ -41,12 +43,6 @@ import org.jspecify.annotations.Nullable;
  * fact, the restore deletes nothing, serves nothing new and gives a warning.
  */
 public final class StateRestorer {
-  /**
-   * How many version numbers a restore leaves unused. Far more than {@link HistoryGaps} skip, since
-   * an unseen rollback may have followed such skips.
-   */
-  public static final long SKIPPED_VERSION_COUNT = 1_000_000;
-
   private final Routing routing;
   private final Map<String, WitnessedTable> tables = new TreeMap<>();
   private final long epochMillis;
@@ -186,7 +182,7 @@ public final class StateRestorer {
 
   /** A rollback takes its number before any witness learns of it. */
   private static long skipUnseenVersions(long highestSeenVersion) {
-    return highestSeenVersion + SKIPPED_VERSION_COUNT;
+    return highestSeenVersion + HistoryGaps.RESTORE_SKIPPED_VERSION_COUNT;
   }
 
   private void addPlacements(TableRecord record) {

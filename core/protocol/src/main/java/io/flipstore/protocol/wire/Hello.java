@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 
 /**
  * The payload of {@link FrameType#HELLO}: magic number, protocol version and token, and optionally
- * a zero byte and a byte of flags. Other bytes after the token are ignored.
+ * a byte of flags. Further bytes are ignored.
  *
  * @param token the bearer token, or the empty string for none
  * @param acceptsPending whether the client knows {@link FrameType#PENDING}
@@ -26,7 +26,7 @@ public record Hello(String token, boolean acceptsPending) {
         () -> {
           Fields.writeString(out.writeInt(MAGIC).writeShort(Frames.PROTOCOL_VERSION), token);
           if (acceptsPending) {
-            out.writeByte(0).writeByte(ACCEPTS_PENDING_FLAG);
+            out.writeByte(ACCEPTS_PENDING_FLAG);
           }
         });
   }
@@ -40,7 +40,7 @@ public record Hello(String token, boolean acceptsPending) {
     }
     Frames.checkProtocolVersion(payload.readUnsignedShort());
     String token = Fields.readString(payload);
-    int flags = payload.isReadable(2) && payload.readByte() == 0 ? payload.readByte() : 0;
+    int flags = payload.isReadable() ? payload.readByte() : 0;
     return new Hello(token, (flags & ACCEPTS_PENDING_FLAG) != 0);
   }
 

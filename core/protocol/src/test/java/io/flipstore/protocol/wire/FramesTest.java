@@ -28,7 +28,7 @@ class FramesTest {
   }
 
   @Test
-  void ignoresTheTimeoutThatTheSecondReleaseAppendsToHello() {
+  void ignoresUnknownFlagsAndTrailingBytesOfHello() {
     String payload = "464c4950" + "0002" + "0174";
     ByteBuf out = Unpooled.buffer();
     new Hello("t").writeFrame(out);

@@ -69,7 +69,7 @@ class LookupReportTest {
   }
 
   @Test
-  void ageIsAnEntryThatTheSecondReleaseReadsAsAnEmptyHistogram() {
+  void ageEntryHasTheLayoutOfAnEmptyHistogram() {
     ByteBuf frame = Unpooled.buffer();
     new LookupReport("a", Map.of("t", new LookupHistogram()), 61_000).writeFrames(frame);
 

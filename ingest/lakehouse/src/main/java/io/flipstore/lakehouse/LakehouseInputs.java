@@ -3,7 +3,7 @@ package io.flipstore.lakehouse;
 import io.flipstore.input.InputException;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.RecordSource;
-import io.flipstore.input.file.InputLister;
+import io.flipstore.input.file.BucketStores;
 import io.flipstore.input.reader.TableSource;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.input.table.TableSnapshot;
@@ -40,7 +40,7 @@ public final class LakehouseInputs {
       List<String> inputs,
       SnapshotSelection selection,
       InputSettings settings,
-      InputLister.BucketOpener bucketOpener,
+      BucketStores.BucketOpener bucketOpener,
       LiveManifestLookup liveManifest)
       throws IOException {
     Optional<RecordSource> source = Optional.empty();

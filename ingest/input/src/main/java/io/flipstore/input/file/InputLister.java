@@ -41,21 +41,14 @@ public final class InputLister implements AutoCloseable {
 
   private static final List<String> JOB_MARKER_PREFIXES = List.of("_", ".");
 
-  /** Opens the root of a bucket. */
-  @FunctionalInterface
-  public interface BucketOpener {
-    BlobStore openBucket(String bucket) throws IOException;
-  }
-
   private final List<String> inputs;
-  private final BucketOpener bucketOpener;
-  private final Map<String, BlobStore> storesByBucket = new HashMap<>();
+  private final BucketStores stores;
   private final Map<String, AncestorChecks> ancestorChecksByBucket = new HashMap<>();
   private final AncestorChecks localAncestorChecks = new AncestorChecks("", new LocalNameLister());
 
-  public InputLister(List<String> inputs, BucketOpener bucketOpener) {
+  public InputLister(List<String> inputs, BucketStores.BucketOpener bucketOpener) {
     this.inputs = List.copyOf(inputs);
-    this.bucketOpener = bucketOpener;
+    stores = new BucketStores(bucketOpener);
   }
 
   /**
@@ -83,8 +76,7 @@ public final class InputLister implements AutoCloseable {
         allFiles.keySet().stream().map(InputFile::name).collect(Collectors.toSet());
     ExportMetadata.findNamedMetadata(namedFiles.keySet(), allPaths, createOpener(namedFiles))
         .forEach(path -> allFiles.remove(namedFiles.get(path)));
-    // Not before the first listing, which must report a wrong endpoint at once.
-    storesByBucket.replaceAll((bucket, store) -> store.withLongRetries());
+    stores.useLongRetries();
     return allFiles;
   }
 
@@ -106,12 +98,12 @@ public final class InputLister implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    storesByBucket.values().forEach(BlobStore::close);
+    stores.close();
   }
 
   private Map<String, InputFile> listObjects(String input, String bucket, String key)
       throws IOException {
-    BlobStore store = getStore(bucket);
+    BlobStore store = stores.getStore(bucket);
     AncestorChecks ancestorChecks =
         ancestorChecksByBucket.computeIfAbsent(
             bucket, unused -> new AncestorChecks("s3://" + bucket, new BucketNameLister(store)));
@@ -176,7 +168,7 @@ public final class InputLister implements AutoCloseable {
       Map<String, BlobInfo> selectedFiles,
       AncestorChecks ancestorChecks)
       throws IOException {
-    BlobStore store = getStore(bucket);
+    BlobStore store = stores.getStore(bucket);
     Set<String> selectedNames = selectedFiles.keySet();
     String directory = keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1);
     BlobListing siblings;
@@ -246,15 +238,6 @@ public final class InputLister implements AutoCloseable {
     PartPrefix.checkKeys(input, keyPrefix, objects.stream().map(BlobInfo::key).toList());
 
     return objects;
-  }
-
-  private BlobStore getStore(String bucket) throws IOException {
-    BlobStore store = storesByBucket.get(bucket);
-    if (store == null) {
-      store = bucketOpener.openBucket(bucket);
-      storesByBucket.put(bucket, store);
-    }
-    return store;
   }
 
   private static InputFile createRemoteFile(BlobStore store, String bucket, BlobInfo object) {

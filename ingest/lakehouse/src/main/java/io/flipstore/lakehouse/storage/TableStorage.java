@@ -3,8 +3,8 @@ package io.flipstore.lakehouse.storage;
 import dev.hardwood.HardwoodContext;
 import io.flipstore.input.InputException;
 import io.flipstore.input.ListedFile;
+import io.flipstore.input.file.BucketStores;
 import io.flipstore.input.file.InputFile;
-import io.flipstore.input.file.InputLister;
 import io.flipstore.input.file.LocalFile;
 import io.flipstore.input.file.RemoteFile;
 import io.flipstore.input.parquet.ParquetDecoder;
@@ -12,7 +12,6 @@ import io.flipstore.input.parquet.ParquetRows;
 import io.flipstore.input.table.TableFile;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobListing;
-import io.flipstore.objectstore.BlobStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,9 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,14 +38,12 @@ public final class TableStorage implements AutoCloseable {
   private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//(localhost)?(?=/))?");
 
   private final String inputLocation;
-  private final InputLister.BucketOpener bucketOpener;
-  private final Map<String, BlobStore> storesByBucket = new HashMap<>();
-  private boolean usesLongRetries;
+  private final BucketStores stores;
   private @Nullable HardwoodContext parquetContext;
 
   /** {@code input} is the path or URL that the user named. */
-  public TableStorage(String input, InputLister.BucketOpener bucketOpener) {
-    this.bucketOpener = bucketOpener;
+  public TableStorage(String input, BucketStores.BucketOpener bucketOpener) {
+    stores = new BucketStores(bucketOpener);
     inputLocation =
         S3_URL.matcher(input).matches()
             ? input.replaceFirst("/$", "")
@@ -68,9 +63,9 @@ public final class TableStorage implements AutoCloseable {
     return inputLocation;
   }
 
-  /** Call it after the first request, which must report a wrong endpoint at once. */
-  public synchronized void useLongRetries() {
-    usesLongRetries = true;
+  /** See {@link BucketStores#useLongRetries}. */
+  public void useLongRetries() {
+    stores.useLongRetries();
   }
 
   public boolean hasEntries(String directory) throws IOException {
@@ -78,7 +73,7 @@ public final class TableStorage implements AutoCloseable {
     if (!url.matches()) {
       return Files.isDirectory(toLocalPath(directory));
     }
-    BlobListing listing = getStore(url.group(1)).listFirstEntries(url.group(2) + "/", 1);
+    BlobListing listing = stores.getStore(url.group(1)).listFirstEntries(url.group(2) + "/", 1);
     return !listing.files().isEmpty() || !listing.directoryKeys().isEmpty();
   }
 
@@ -88,7 +83,7 @@ public final class TableStorage implements AutoCloseable {
     Matcher url = S3_URL.matcher(directory);
     if (url.matches()) {
       String prefix = url.group(2) + "/";
-      for (BlobInfo object : getStore(url.group(1)).listFiles(prefix)) {
+      for (BlobInfo object : stores.getStore(url.group(1)).listFiles(prefix)) {
         entries.add(describeObject(object, object.key().substring(prefix.length())));
       }
     } else if (hasEntries(directory)) {
@@ -111,7 +106,10 @@ public final class TableStorage implements AutoCloseable {
     Matcher url = S3_URL.matcher(location);
     if (url.matches()) {
       return describeObject(
-          getStore(url.group(1)).head(url.group(2)).orElseThrow(() -> createMissingError(location)),
+          stores
+              .getStore(url.group(1))
+              .head(url.group(2))
+              .orElseThrow(() -> createMissingError(location)),
           location.substring(location.lastIndexOf('/') + 1));
     }
     try {
@@ -137,7 +135,7 @@ public final class TableStorage implements AutoCloseable {
     }
     long sizeBytes = knownSizeBytes > 0 ? knownSizeBytes : describeFile(location).sizeBytes();
     return new RemoteFile(
-        getStore(url.group(1)), url.group(2), new ListedFile(location, sizeBytes, 0, null));
+        stores.getStore(url.group(1)), url.group(2), new ListedFile(location, sizeBytes, 0, null));
   }
 
   /** Opens a checkpoint or a delete file, or a data file to evaluate deletes. */
@@ -147,7 +145,7 @@ public final class TableStorage implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    storesByBucket.values().forEach(BlobStore::close);
+    stores.close();
     if (parquetContext != null) {
       parquetContext.close();
     }
@@ -158,15 +156,6 @@ public final class TableStorage implements AutoCloseable {
       parquetContext = ParquetDecoder.createContext();
     }
     return parquetContext;
-  }
-
-  private synchronized BlobStore getStore(String bucket) throws IOException {
-    BlobStore store = storesByBucket.get(bucket);
-    if (store == null) {
-      store = bucketOpener.openBucket(bucket);
-      storesByBucket.put(bucket, store);
-    }
-    return usesLongRetries ? store.withLongRetries() : store;
   }
 
   /** Whoever can write to a bucket must not be able to make the builder publish a local file. */

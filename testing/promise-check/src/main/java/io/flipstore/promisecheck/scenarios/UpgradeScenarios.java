@@ -29,44 +29,32 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
 
   @Scenario(coordinatorCount = 3, startsStopped = true)
   void upgradeFromFixture() throws IOException {
-    OldState state = new OldState(cluster, operator, load);
-    state.extractFixture("1a36fec");
-    state.upgradeAndCheckState();
+    extractFixture("1a36fec").upgradeAndCheckState();
   }
 
   @Scenario(coordinatorCount = 3, startsStopped = true)
   void upgradeFromFixtureOfSecondRelease() throws IOException {
-    OldState state = new OldState(cluster, operator, load);
-    state.extractFixture("8320343");
-    state.upgradeAndCheckState();
+    extractFixture("8320343").upgradeAndCheckState();
   }
 
   @Scenario(coordinatorCount = 3, startsStopped = true)
   void upgradeFromFixtureOfThirdRelease() throws IOException {
-    OldState state = new OldState(cluster, operator, load);
-    state.extractFixture("92bf9f96");
-    state.upgradeAndCheckState();
+    extractFixture("92bf9f96").upgradeAndCheckState();
   }
 
   @Scenario(coordinatorCount = 3, startsStopped = true)
   void upgradeFromFixtureByRestore() throws IOException {
-    OldState state = new OldState(cluster, operator, load);
-    state.extractFixture("92bf9f96");
-    state.restoreAndCheckState();
+    extractFixture("92bf9f96").restoreAndCheckState();
   }
 
   @Scenario(coordinatorCount = 3, startsStopped = true)
   void upgradeFromFixtureOfFourthRelease() throws IOException {
-    OldState state = new OldState(cluster, operator, load);
-    state.extractFixture("e95a4f1a");
-    state.upgradeAndCheckState();
+    extractFixture("e95a4f1a").upgradeAndCheckState();
   }
 
   @Scenario(coordinatorCount = 3, startsStopped = true)
   void upgradeByRestoreOfFourthRelease() throws IOException {
-    OldState state = new OldState(cluster, operator, load);
-    state.extractFixture("e95a4f1a");
-    state.restoreAndCheckState();
+    extractFixture("e95a4f1a").restoreAndCheckState();
   }
 
   /** The old gateway stands for the deployed clients, which are upgraded last. */
@@ -129,5 +117,11 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
     load.addTable(getContent(SEGMENTS, 1));
     operator.refreshDataset(2, "--wait");
     load.expectServed(getContent(SEGMENTS, 2));
+  }
+
+  private OldState extractFixture(String commit) throws IOException {
+    OldState state = new OldState(cluster, operator, load);
+    state.extractFixture(commit);
+    return state;
   }
 }

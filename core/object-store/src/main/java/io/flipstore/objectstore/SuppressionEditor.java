@@ -75,14 +75,14 @@ public final class SuppressionEditor {
     KeyHashes.checkKeyCount(manifest.getKeyCount() + hashes.getHashCount());
     List<SegmentInfo> segments = new ArrayList<>(manifest.segments());
     segments.sort(Comparator.comparingInt(SegmentInfo::hashCount));
-    while (!segments.isEmpty() && canAbsorb(hashes.getHashCount(), segments.get(0).hashCount())) {
+    while (!segments.isEmpty() && canMerge(hashes.getHashCount(), segments.get(0).hashCount())) {
       hashes.addSegment(store.readSegment(segments.remove(0)));
     }
     segments.addAll(writeSegments(hashes));
     return segments;
   }
 
-  private static boolean canAbsorb(int newCount, int existingCount) {
+  private static boolean canMerge(int newCount, int existingCount) {
     return newCount + existingCount <= MAX_HASH_COUNT
         && existingCount <= Math.max(SMALL_HASH_COUNT, MERGE_RATIO * newCount);
   }

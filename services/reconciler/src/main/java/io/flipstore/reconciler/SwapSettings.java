@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param heartbeatInterval the longest delay between heartbeats; small fleets use a shorter one
  * @param serverTimeout the time without heartbeats after which a server is unavailable
  * @param repairGracePeriod the time without heartbeats after which its partitions are reassigned
- * @param stragglerTimeout the window over which a server's download rate is judged
+ * @param stragglerTimeout the window over which a server's download rate is evaluated
  * @param settleTime how long no server must have joined before partitions are placed
  * @param drainTime how long an old version is still answered after every server knows of the flip
  */

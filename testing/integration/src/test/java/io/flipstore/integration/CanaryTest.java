@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Checks that the canary judges the build, and not the leader, the traffic or one server. */
+/** Checks that the canary evaluates the build, and not the leader, the traffic or one server. */
 class CanaryTest {
   private static final int KEY_COUNT = 10_000;
 

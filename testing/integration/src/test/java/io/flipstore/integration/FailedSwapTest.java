@@ -22,7 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Checks that builds that would give wrong answers do not stay live on real servers. */
 class FailedSwapTest {
-  /** The canary check judges the hit rate of at least 50 distinct keys. */
+  /** The canary check evaluates the hit rate of at least 50 distinct keys. */
   private static final int KEY_COUNT = 100;
 
   @RegisterExtension

@@ -52,7 +52,7 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void versionIsJudgedWhileALaterOneDownloadsAndThatOneStillGoesLive() {
+  void versionIsEvaluatedWhileALaterOneDownloadsAndThatOneStillGoesLive() {
     swapTo(createSmallBuild());
     traffic.zones.retainAll(Set.of("c"));
     cluster.isolatedZones.add("c");
@@ -232,7 +232,8 @@ class CanaryScenarioTest extends ScenarioFixture {
 
   @ParameterizedTest
   @CsvSource({"4, 1000, 0.9", "40, 20, 0.05"})
-  void laterZoneIsJudgedAfterAnEarlierOneHasPassed(int lookupCount, int keyCount, double hitRate) {
+  void laterZoneIsEvaluatedAfterAnEarlierOneHasPassed(
+      int lookupCount, int keyCount, double hitRate) {
     traffic.zones.retainAll(Set.of("a", "c"));
     traffic.unaffectedZones.add("a");
     traffic.sampledLookupCount = lookupCount;
@@ -251,7 +252,7 @@ class CanaryScenarioTest extends ScenarioFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void versionIsJudgedAfterTheDeadlineHasFlippedADeadZone(boolean isBad) {
+  void versionIsEvaluatedAfterTheDeadlineHasFlippedADeadZone(boolean isBad) {
     traffic.hasZonelessClients = true;
     traffic.sampledLookupCount = 4;
     swapTo(createSmallBuild());
@@ -264,7 +265,7 @@ class CanaryScenarioTest extends ScenarioFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor(boolean isFirstBad) {
+  void publishWaitsWhileTheClientsOfAnUnevaluatedVersionReadItsPredecessor(boolean isFirstBad) {
     traffic.hasZonelessClients = true;
     swapTo(createSmallBuild());
     killZone("c");
@@ -277,7 +278,7 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive() {
+  void publishAfterARollbackInAZoneOutageIsEvaluatedWhenItsClientsArrive() {
     traffic.hasZonelessClients = true;
     traffic.sampledLookupCount = 4;
     swapTo(createSmallBuild());
@@ -293,7 +294,7 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void versionIsJudgedAfterADeadZoneHasBeenDecommissioned() {
+  void versionIsEvaluatedAfterADeadZoneHasBeenDecommissioned() {
     traffic.hasZonelessClients = true;
     swapTo(createSmallBuild());
     killZone("c");
@@ -306,7 +307,7 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void newLeaderJudgesTheClientsOfAZoneThatTheDeadlineFlips() {
+  void newLeaderEvaluatesTheClientsOfAZoneThatTheDeadlineFlips() {
     traffic.hasZonelessClients = true;
     traffic.sampledLookupCount = 4;
     swapTo(createSmallBuild());
@@ -379,7 +380,7 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void swapThatARestoreRepeatsInAZoneOutageIsJudged() {
+  void swapThatARestoreRepeatsInAZoneOutageIsEvaluated() {
     traffic.hasZonelessClients = true;
     traffic.sampledLookupCount = 4;
     swapTo(createSmallBuild());
@@ -396,7 +397,7 @@ class CanaryScenarioTest extends ScenarioFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rollbackThatARestoreRepeatsIsNotJudged(boolean isReleased) {
+  void rollbackThatARestoreRepeatsIsNotEvaluated(boolean isReleased) {
     cluster.blobStore.hasOnlyReleasedRecords = isReleased;
     BuildDescription target = createBadBuild();
     swapTo(target);
@@ -436,7 +437,7 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void pauseInTheLookupsAdmitsNoPublishBehindAnUnjudgedVersion() {
+  void pauseInTheLookupsAdmitsNoPublishBehindAnUnevaluatedVersion() {
     traffic.hasZonelessClients = true;
     swapTo(createSmallBuild());
     killZone("c");
@@ -451,7 +452,7 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void restoreKeepsTheBaselineOfAnUnjudgedVersion() {
+  void restoreKeepsTheBaselineOfAnUnevaluatedVersion() {
     BuildDescription bad = createBadBuild();
     publishTwiceInAnIdleZoneOutage(bad);
 

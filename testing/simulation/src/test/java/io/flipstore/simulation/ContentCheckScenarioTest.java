@@ -58,7 +58,7 @@ class ContentCheckScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void buildMadeDuringASwapIsJudgedAgainstThatSwap() {
+  void buildMadeDuringASwapIsEvaluatedAgainstThatSwap() {
     BuildDescription live = createBuild(BuildContent.NONE);
     swapTo(live);
     getReconciler().setPolicy(TABLE, LIMITS);

@@ -54,7 +54,7 @@ class FaultSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("A publish is judged by the last disk report of an unreachable zone")
+  @ExpectedToFail("A publish is evaluated by the last disk report of an unreachable zone")
   void fullDiskOfADeadServerRefusesNoPublish() {
     assertThat(new FaultSimulation().apply(3_509_434)).isEmpty();
   }

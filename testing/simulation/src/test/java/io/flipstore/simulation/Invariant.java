@@ -21,7 +21,7 @@ enum Invariant {
   /** A rollback without a target serves only builds that were live, checked or named before. */
   DEFAULT_TARGET_WAS_LIVE,
   /** A pending version whose failing canary results have reached the leader is rolled back. */
-  CANARY_JUDGED,
+  CANARY_EVALUATED,
   /** A saved version is rolled back only if it is bad or out of time, or else is retried. */
   SAVED_VERSION_KEPT,
   /** A zone becomes active only with its files, never fills again, and leaves without leases. */

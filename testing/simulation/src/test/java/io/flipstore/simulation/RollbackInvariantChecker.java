@@ -227,30 +227,32 @@ final class RollbackInvariantChecker {
   }
 
   /**
-   * Fails if the leader has had a failing canary result of a version that is still being judged.
+   * Fails if the leader has had a failing canary result of a version that is still being evaluated.
    */
   void checkCanaryResults() {
     TableRecord table = previousTables.get(trafficTable);
-    VersionRecord judged = table == null ? null : findJudgedVersion(table);
+    VersionRecord evaluated = table == null ? null : findEvaluatedVersion(table);
     Map<CanaryResult, Long> earlierMillis = Map.copyOf(failureMillis);
     failureMillis.clear();
-    for (SimulatedServer server : judged == null ? List.<SimulatedServer>of() : cluster.servers) {
-      CanaryReport report = server.canaryReports.get(getNumber(judged));
+    for (SimulatedServer server :
+        evaluated == null ? List.<SimulatedServer>of() : cluster.servers) {
+      CanaryReport report = server.canaryReports.get(getNumber(evaluated));
       if (report != null && report.hitCount() >= report.baselineHitCount() / 2) {
-        checkedBuilds.add(getBuildId(judged));
+        checkedBuilds.add(getBuildId(evaluated));
       }
       if (report != null
           && report.hitCount() < report.baselineHitCount() / 2
           && report.baselineVersion()
-              == getNumber(getActivatedVersionsBefore(table, judged).getFirst())
-          && server.findServedVersion(trafficTable, getNumber(judged)) != null) {
-        CanaryResult result = new CanaryResult(server, getNumber(judged));
+              == getNumber(getActivatedVersionsBefore(table, evaluated).getFirst())
+          && server.findServedVersion(trafficTable, getNumber(evaluated)) != null) {
+        CanaryResult result = new CanaryResult(server, getNumber(evaluated));
         failureMillis.put(result, earlierMillis.getOrDefault(result, cluster.getNowMillis()));
         if (cluster.leader.equals(server.acceptingLeader)
             && server.acceptedMillis
                 > Math.max(
                     failureMillis.get(result), server.acceptedSinceMillis + LISTENING_MILLIS)) {
-          throw Invariant.CANARY_JUDGED.createViolation(getName(judged) + " is still pending");
+          throw Invariant.CANARY_EVALUATED.createViolation(
+              getName(evaluated) + " is still pending");
         }
       }
     }
@@ -259,7 +261,7 @@ final class RollbackInvariantChecker {
   /**
    * Returns the newest active version, if it is a pending publish that no rollback is replacing.
    */
-  private static VersionRecord findJudgedVersion(TableRecord table) {
+  private static VersionRecord findEvaluatedVersion(TableRecord table) {
     return table.versions().reversed().stream()
         .filter(version -> getNumber(version) > table.droppedVersion())
         .filter(version ->

@@ -142,7 +142,7 @@ class SafetyRuleRemovalTest {
             "reconciler.rollout.Rollout",
             "checkCanary",
             Body.DO_NOTHING,
-            Invariant.CANARY_JUDGED,
+            Invariant.CANARY_EVALUATED,
             FaultSimulation.FIRST_COMMAND_SEED),
         new Removal(
             "reconciler.rollout.DownloadPhase",

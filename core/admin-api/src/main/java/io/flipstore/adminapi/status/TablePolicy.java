@@ -9,7 +9,7 @@ import java.util.Objects;
  * @param minRecordCountRatio a publish is refused if its record count is below this fraction of the
  *     previous version's; 0 turns the check off
  * @param soakMillis how long the first zone with traffic is observed before the next one flips
- * @param minLookupCount the number of lookups below which error and hit rates are not judged
+ * @param minLookupCount the number of lookups below which error and hit rates are not evaluated
  * @param maxErrorRateIncrease the swap is rolled back if the fraction of failed lookups grows by
  *     more than this; 1 turns the check off
  * @param minHitRateRatio the swap is rolled back if the hit rate falls below this fraction of the

@@ -18,7 +18,7 @@ public final class RoutingFollower {
   /** {@code currentLog} receives the newest routing of either kind. */
   public RoutingFollower(RoutingLog currentLog) {
     this.currentLog = currentLog;
-    fullLog.setUpdatePreparer(currentLog::adoptRouting);
+    fullLog.setUpdatePreparer(currentLog::replaceRouting);
   }
 
   /** Returns the revision of the full routing, which is 0 if no server has sent any. */
@@ -74,7 +74,7 @@ public final class RoutingFollower {
       throw e;
     }
     if (next != null) {
-      currentLog.adoptRouting(next);
+      currentLog.replaceRouting(next);
       view = next;
       viewPosition = header.position();
     }

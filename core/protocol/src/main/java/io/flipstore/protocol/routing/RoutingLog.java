@@ -122,13 +122,13 @@ public final class RoutingLog {
    *
    * @throws ProtocolException if it belongs to another cluster
    */
-  synchronized void adoptRouting(Routing next) {
+  synchronized void replaceRouting(Routing next) {
     checkClusterId(next);
     if (next.revision() >= routing.revision()) {
-      Routing adopted =
+      Routing replacement =
           next.servers().equals(routing.servers()) ? next.withServers(routing.servers()) : next;
-      updatePreparer.accept(adopted);
-      appendUpdates(adopted, List.of());
+      updatePreparer.accept(replacement);
+      appendUpdates(replacement, List.of());
     }
   }
 

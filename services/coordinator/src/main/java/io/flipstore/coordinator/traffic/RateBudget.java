@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A token bucket for the whole fleet is charged with the keys that servers have admitted. While
  * it has credit there are no shares, and each server admits up to the whole rate, so uneven traffic
- * is not refused. Once it is in debt, and for a minute after it was refused while over its rate,
+ * is not refused. Once it is in deficit, and for a minute after it was refused while over its rate,
  * each server gets a share in proportion to its demand. So a caller cannot exceed its rate by
  * sending in bursts.
  */
@@ -18,10 +18,10 @@ final class RateBudget {
   /** Also absorbs the jitter of heartbeats. */
   private static final double MAX_CREDIT_SECONDS = 3;
 
-  private static final double MAX_DEBT_SECONDS = 30;
+  private static final double MAX_DEFICIT_SECONDS = 30;
 
-  /** The part of its rate that a caller in debt gets while it asks for more than the rate. */
-  private static final double REPAYING_FRACTION = 0.9;
+  /** The part of its rate that a caller in deficit gets while it asks for more than the rate. */
+  private static final double DEFICIT_RATE_FRACTION = 0.9;
 
   private static final double DEMAND_SMOOTHING_MILLIS = 1_500;
 
@@ -58,7 +58,7 @@ final class RateBudget {
     double charge =
         (double) (usage.keyCount() - usage.refusedCount())
             * Math.min(1, MAX_CHARGED_MILLIS / interval);
-    balance = Math.max(-MAX_DEBT_SECONDS * maxKeysPerSecond, balance - charge);
+    balance = Math.max(-MAX_DEFICIT_SECONDS * maxKeysPerSecond, balance - charge);
     Demand demand = demandsByServer.computeIfAbsent(serverId, _ -> new Demand());
     // An exponential average, in which heartbeats without this caller count as no demand.
     double kept =
@@ -92,7 +92,10 @@ final class RateBudget {
           (serverDemand / Math.max(totalDemand, 1e-9) + 1.0 / Math.max(1, serverCount)) / 2;
       return serverDemand + (maxKeysPerSecond - totalDemand) * weight;
     }
-    return maxKeysPerSecond * (balance < 0 ? REPAYING_FRACTION : 1) * serverDemand / totalDemand;
+    return maxKeysPerSecond
+        * (balance < 0 ? DEFICIT_RATE_FRACTION : 1)
+        * serverDemand
+        / totalDemand;
   }
 
   /** Forgets servers without recent demand. Returns whether a new budget would be equal to it. */

@@ -50,7 +50,7 @@ public final class TailBalancer {
         cluster.fleet.getServers().stream()
             .filter(server -> server.isEligible() && server.zone.isActive())
             .toList();
-    if (servers.stream().noneMatch(TailBalancer::canGiveWork)) {
+    if (servers.stream().noneMatch(TailBalancer::canOffloadDownloads)) {
       return;
     }
     long[] swapMillis =
@@ -59,7 +59,7 @@ public final class TailBalancer {
     PriorityQueue<Server> sources =
         new PriorityQueue<>(orderBy(TailBalancer::predictSwapMillis).reversed());
     servers.stream()
-        .filter(server -> canGiveWork(server) && isLate(server, referenceMillis))
+        .filter(server -> canOffloadDownloads(server) && isLate(server, referenceMillis))
         .forEach(sources::add);
     int moveCount = 0;
     while (moveCount < MAX_MOVES_PER_RUN && !sources.isEmpty()) {
@@ -97,7 +97,7 @@ public final class TailBalancer {
   }
 
   /** The rate must have been measured on the present work. */
-  private static boolean canGiveWork(Server server) {
+  private static boolean canOffloadDownloads(Server server) {
     return server.zone.isReachable
         && !server.zone.isUnstable
         && !server.progress.isIdle()

@@ -206,7 +206,7 @@ final class Admission {
     };
   }
 
-  /** A build that a request only carries must still be judged. */
+  /** A build that a request only carries must still be evaluated. */
   private static boolean forcesAwaitedTables(
       DatasetPublishRequest request, DatasetVersion version) {
     return request.isForced()

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a newly activated version with the one that it replaces, by the results of the same keys
- * in both. It judges only by each server's latest heartbeat, so a new leader decides as its
- * predecessor would have.
+ * in both. It uses only each server's latest heartbeat, so a new leader decides as its predecessor
+ * would have.
  *
  * <p>Servers defer the keys whose partition of the previous version is on another server. If the
  * new version would pass even if the previous one held all of those, nobody has to look them up.
@@ -68,7 +68,8 @@ final class CanaryCheck {
   }
 
   /**
-   * Returns whether the flipped zones will see enough lookups within the soak time to judge them.
+   * Returns whether the flipped zones will see enough lookups within the soak time to evaluate
+   * them.
    */
   boolean hasEnoughTraffic() {
     return predictLookupCount(getFlippedServers()) >= policy.minLookupCount();
@@ -99,7 +100,7 @@ final class CanaryCheck {
    * their lookups does not end the wait.
    */
   boolean isAwaitingClients() {
-    return !version.isJudged
+    return !version.isEvaluated
         && countLookups() < policy.minLookupCount()
         && (version.isAwaitingClients
             || predictOlderLookupCount(getFlippedServers())
@@ -112,7 +113,7 @@ final class CanaryCheck {
 
   /** Notes whether the results suffice for a verdict, when they last grew, and what they lack. */
   void recordResults() {
-    version.isJudged |= getJudgedResults().values().stream().anyMatch(this::isConclusive);
+    version.isEvaluated |= getEvaluatedResults().values().stream().anyMatch(this::isConclusive);
     for (Zone zone : flippedZones) {
       CanaryReport sum = sumResults(zone);
       version.canaryDemandsByZone.put(zone.name, computeDemand(sum));
@@ -151,15 +152,15 @@ final class CanaryCheck {
   }
 
   private boolean isVerdictDue() {
-    return (!version.isJudged && countLookups() < policy.minLookupCount())
+    return (!version.isEvaluated && countLookups() < policy.minLookupCount())
         || flippedZones.stream().anyMatch(this::isVerdictDue);
   }
 
   /** Returns whether the zone has too few results for a verdict, and is about to get more. */
   private boolean isVerdictDue(Zone zone) {
-    // Until the version is judged, the lookups of other zones count too.
+    // Until the version is evaluated, the lookups of other zones count too.
     long minLookupCount =
-        version.isJudged
+        version.isEvaluated
             ? policy.minLookupCount()
             : Math.min(MIN_EVENT_COUNT, policy.minLookupCount());
     if (predictLookupCount(zone.getServers()) < minLookupCount) {
@@ -187,7 +188,7 @@ final class CanaryCheck {
     return flippedZones.stream().mapToLong(zone -> sumResults(zone).lookupCount()).sum();
   }
 
-  /** While more keys can be paired, only a collapse of the hits is judged on the minimum. */
+  /** While more keys can be paired, only a collapse of the hits is evaluated on the minimum. */
   private boolean isConclusive(CanaryReport sum) {
     boolean isAwaitingRemoteKeys =
         sum.deferredKeyCount() > 0
@@ -228,7 +229,7 @@ final class CanaryCheck {
    * Returns the results of each zone with enough lookups. Unless one of those is conclusive, the
    * lookups of all zones count for each.
    */
-  private Map<Zone, CanaryReport> getJudgedResults() {
+  private Map<Zone, CanaryReport> getEvaluatedResults() {
     Map<Zone, CanaryReport> results = new LinkedHashMap<>();
     flippedZones.forEach(zone -> results.put(zone, sumResults(zone)));
     Predicate<CanaryReport> hasEnoughLookups = sum -> sum.lookupCount() >= policy.minLookupCount();
@@ -241,7 +242,7 @@ final class CanaryCheck {
 
   /** Returns why the version must be rolled back, or null if nothing shows that. */
   @Nullable String findFailure() {
-    for (Map.Entry<Zone, CanaryReport> result : getJudgedResults().entrySet()) {
+    for (Map.Entry<Zone, CanaryReport> result : getEvaluatedResults().entrySet()) {
       Zone zone = result.getKey();
       CanaryReport sum = result.getValue();
 

@@ -13,7 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Judges what a build changes in the live records, from the counts of its builder. */
+/** Evaluates what a build changes in the live records, from the counts of its builder. */
 final class ContentChecks {
   private static final double MIN_COLLAPSED_RATIO = 0.99;
 

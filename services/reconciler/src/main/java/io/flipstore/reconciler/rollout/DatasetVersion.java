@@ -232,7 +232,7 @@ public final class DatasetVersion {
 
   /**
    * Returns whether its canary check waits for clients that still read older versions. A successor
-   * would then be compared with a version that nobody has judged.
+   * would then be compared with a version that nobody has evaluated.
    */
   boolean isAwaitingClients() {
     return getTableVersions().stream().anyMatch(version -> version.isAwaitingClients);

@@ -102,7 +102,7 @@ public final class Retirement {
             .anyMatch(previous -> {
               Version next = previous.table.findVersion(newest.number);
               return next != null
-                  && !next.isJudged
+                  && !next.isEvaluated
                   && !next.buildId.equals(previous.buildId)
                   && previous.table.getActiveVersions().values().stream()
                       .anyMatch(number -> number < version.number);

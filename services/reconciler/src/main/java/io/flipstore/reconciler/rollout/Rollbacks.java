@@ -147,7 +147,8 @@ public final class Rollbacks {
                 : ", and version %d is retried as version %d"
                     .formatted(retried.number, cluster.getNextVersionNumber(dataset) + 1));
     for (DatasetVersion version : dataset.getVersions()) {
-      // A build that failed to download was never judged, so a later rollback may still choose it.
+      // A build that failed to download was never evaluated, so a later rollback may still choose
+      // it.
       boolean isAbandoned =
           version.wasActivated() || (kind == VersionKind.ROLLBACK && version.isServed());
       if (isAbandoned

@@ -113,7 +113,7 @@ public final class Rollout {
         version.getTableVersions().stream()
             .filter(next -> !previousBuilds.contains(next.buildId))
             .toList();
-    if (!changed.isEmpty() && changed.stream().allMatch(next -> next.isJudged)) {
+    if (!changed.isEmpty() && changed.stream().allMatch(next -> next.isEvaluated)) {
       version.markCanaryPassed();
     }
   }
@@ -240,7 +240,9 @@ public final class Rollout {
                 < soakMillis + MAX_RESULT_DELAY_MILLIS);
   }
 
-  /** Judges each table whose build changes by its own policy. One failure rolls all tables back. */
+  /**
+   * Evaluates each table whose build changes by its own policy. One failure rolls all tables back.
+   */
   public void checkCanary(DatasetVersion version) {
     for (Version next : version.getTableVersions()) {
       next.isAwaitingCanaryResults = false;

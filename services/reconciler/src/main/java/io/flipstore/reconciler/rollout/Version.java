@@ -31,11 +31,11 @@ public final class Version {
   /** Only the details of its columns change: a removed version has none. */
   public Publication publication;
 
-  /** When the version was first seen active in a zone with enough traffic to judge it. */
+  /** When the version was first seen active in a zone with enough traffic to evaluate it. */
   @Nullable Long soakStartMillis;
 
   /** Whether this leader has seen enough canary results of some zone. */
-  boolean isJudged;
+  boolean isEvaluated;
 
   final Map<String, CanaryCheck.SampleSize> sampleSizesByZone = new HashMap<>();
   final Map<String, CanaryShares.Demand> canaryDemandsByZone = new HashMap<>();
@@ -172,7 +172,7 @@ public final class Version {
 
   /** Starts the soak again, unless the check has had enough results. */
   void restartCanaryCheck(long nowMillis) {
-    if (!isJudged) {
+    if (!isEvaluated) {
       soakStartMillis = null;
       sampleSizesByZone.clear();
       checkRestartMillis = nowMillis;

@@ -73,7 +73,7 @@ final class KeyComparison {
     return baselineVersion;
   }
 
-  /** Returns null until the results may be judged. */
+  /** Returns null until the results may be evaluated. */
   @Nullable CanaryReport findReport() {
     return report;
   }

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Derives the {@link DiskState} of one disk from the results of its I/O. Nothing else judges a
+ * Derives the {@link DiskState} of one disk from the results of its I/O. Nothing else evaluates a
  * disk. It does no I/O itself. Thread-safe.
  *
  * <p>Its clock advances only through {@link #advanceOneSecond}, so a pause of the whole process is
@@ -146,7 +146,7 @@ public final class DiskHealth {
     change.run();
     String readFault = reads.findFault();
     if (readFault != null) {
-      // The disk that returns is judged anew.
+      // The disk that returns is evaluated anew.
       isLoaded = false;
       writeBackoffEndSeconds = 0;
     }

@@ -30,7 +30,7 @@ final class ListSources {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
 
   /** For this long after the bucket has failed, peers are asked before it. */
-  private static final Duration BUCKET_SUSPICION_PERIOD = Duration.ofSeconds(30);
+  private static final Duration BUCKET_BACKOFF = Duration.ofSeconds(30);
 
   /** Verifies a file's content. */
   @FunctionalInterface
@@ -50,7 +50,7 @@ final class ListSources {
   private final BlobStore bucket;
   private final ServiceClient client;
   private final Supplier<ServerAssignment> assignment;
-  private volatile long bucketFailureNanos = System.nanoTime() - BUCKET_SUSPICION_PERIOD.toNanos();
+  private volatile long bucketFailureNanos = System.nanoTime() - BUCKET_BACKOFF.toNanos();
 
   ListSources(
       ListDirectory directory,
@@ -80,9 +80,8 @@ final class ListSources {
       String path = PEER_PATH + table + "/" + digest;
       sources.add(() -> client.openStream(peer.httpAddress(), path, Map.of(), PROGRESS_TIMEOUT));
     }
-    boolean isSuspected =
-        System.nanoTime() - bucketFailureNanos < BUCKET_SUSPICION_PERIOD.toNanos();
-    sources.add(isSuspected ? sources.size() : 0, bucketSource);
+    boolean isBackingOff = System.nanoTime() - bucketFailureNanos < BUCKET_BACKOFF.toNanos();
+    sources.add(isBackingOff ? sources.size() : 0, bucketSource);
     String bucketError = "";
     for (Source source : sources) {
       try (InputStream input = source.openFile()) {

@@ -13,7 +13,7 @@ import io.flipstore.promisecheck.history.Content;
 import io.flipstore.promisecheck.load.Load;
 import java.util.stream.IntStream;
 
-/** The canary check must judge the build, and not the traffic or one server. */
+/** The canary check must evaluate the build, and not the traffic or one server. */
 record CanaryScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(groupsPerZone = 2, coordinatorCount = 3)
   void killLeaderDuringCanary() {

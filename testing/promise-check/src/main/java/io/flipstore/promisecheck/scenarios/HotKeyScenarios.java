@@ -96,7 +96,7 @@ record HotKeyScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(hasHotKeys = true, hasTls = true)
   void shareGatewayUnderHotKeys() {
     Http reader = new Http(true, createToken("reader", TABLE));
-    Http stranger = new Http(true, createToken("stranger", OTHER.table()));
+    Http unauthorized = new Http(true, createToken("unauthorized", OTHER.table()));
     Node gateway = cluster.getNode("gateway-c");
     gateway.addSetting("gateway.shared=true");
     gateway.addSetting("gateway.require_version_token=false");
@@ -116,7 +116,8 @@ record HotKeyScenarios(Cluster cluster, Operator operator, Load load) {
           reader.fetchBody(gateway, path).equals(Optional.ofNullable(FIRST.getValue(key))),
           "the value for a token with the right");
       expectTrue(
-          stranger.fetchBody(gateway, path).isEmpty(), "no value for a token without the right");
+          unauthorized.fetchBody(gateway, path).isEmpty(),
+          "no value for a token without the right");
     }
     expectCacheHits();
     runTokenCommand("revoke", "reader");

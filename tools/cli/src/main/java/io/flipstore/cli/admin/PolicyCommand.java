@@ -40,7 +40,7 @@ final class PolicyCommand extends TableCommand {
   @Option(
       names = "--min-lookup-count",
       paramLabel = "COUNT",
-      description = "Do not judge error and hit rates on fewer lookups.")
+      description = "Do not evaluate error and hit rates on fewer lookups.")
   private @Nullable Long minLookupCount;
 
   @Option(

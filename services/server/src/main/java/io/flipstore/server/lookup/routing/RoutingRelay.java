@@ -72,7 +72,7 @@ public final class RoutingRelay {
     for (RoutingSubscriber subscriber : subscribers) {
       SubscriberState client = subscriber.getState();
       if (client.position().revision() < viewLog.getRevision()
-          && (!client.wantsView()
+          && (!client.requestsView()
               || viewLog.hasChangesSince(client.position(), client.readable()))) {
         subscriber.scheduleUpdate(delayNanos % MAX_PUSH_DELAY_NANOS);
         delayNanos += PUSH_INTERVAL_NANOS;
@@ -92,7 +92,7 @@ public final class RoutingRelay {
   private RoutingPush createPush(SubscriberState client) {
     // The age is read first, so that it never describes a later revision than the one sent.
     int ageMillis = getAgeMillis();
-    if (client.wantsView()) {
+    if (client.requestsView()) {
       viewLog.followLog(log);
       return new RoutingPush(
           viewLog.getRevision(),

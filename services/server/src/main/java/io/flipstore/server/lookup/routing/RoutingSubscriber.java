@@ -128,7 +128,7 @@ public final class RoutingSubscriber {
     boolean isUpToDate =
         wasLastPushFresh
             && state.position().revision() == relay.getRevision()
-            && state.readable().equals(authorizer.authorizePush(state.wantsView()))
+            && state.readable().equals(authorizer.authorizePush(state.requestsView()))
             && relay.getAgeMillis() <= RoutingPush.MAX_FRESH_AGE_MILLIS;
     if (!(acceptsRepliesAsKeepAlives && hasSentReplies && isUpToDate)) {
       startPush();
@@ -140,7 +140,7 @@ public final class RoutingSubscriber {
     isPushDue = isPushing;
     ReadableTables readable =
         !isPushing && !isCancelled && channel.isWritable()
-            ? authorizer.authorizePush(state.wantsView())
+            ? authorizer.authorizePush(state.requestsView())
             : null;
     if (readable != null) {
       state = state.withReadableTables(readable);
@@ -162,10 +162,12 @@ public final class RoutingSubscriber {
         mode == LargeUpdateMode.OMIT
             && push.revision() > state.position().revision()
             && sizeBytes
-                > (state.wantsView() ? MAX_UNREQUESTED_VIEW_BYTES : RoutingPush.MAX_FRAGMENT_BYTES);
+                > (state.requestsView()
+                    ? MAX_UNREQUESTED_VIEW_BYTES
+                    : RoutingPush.MAX_FRAGMENT_BYTES);
     mode = LargeUpdateMode.OMIT;
     // A client that has not fetched an offered view ignores the next delta, and then asks for both.
-    if (!push.updates().isEmpty() && (!isOmitted || state.wantsView())) {
+    if (!push.updates().isEmpty() && (!isOmitted || state.requestsView())) {
       state = state.withRevision(push.revision());
     }
     if (sizeBytes > RoutingPush.MAX_FRAGMENT_BYTES && !isOmitted) {

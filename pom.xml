@@ -227,6 +227,40 @@
 
   <profiles>
     <profile>
+      <!-- Runs only the client's model tests. They depend on memory latency, and not on pauses. -->
+      <id>model-tests</id>
+      <properties>
+        <groups>model</groups>
+        <test.jvm.options>-Xmx8g -XX:+UseParallelGC -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages</test.jvm.options>
+      </properties>
+    </profile>
+    <profile>
+      <!-- Leaves the output of an earlier build unchanged, so that concurrent test runs can share it. -->
+      <id>skip-compilation</id>
+      <activation>
+        <property>
+          <name>skipCompilation</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <id>select-jdk</id>
       <activation>
         <jdk>(,25)</jdk>

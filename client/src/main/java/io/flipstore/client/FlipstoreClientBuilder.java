@@ -1,5 +1,6 @@
 package io.flipstore.client;
 
+import io.flipstore.client.embedding.ClassPreloader;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.client.internal.SettingsParser;
@@ -154,7 +155,9 @@ public final class FlipstoreClientBuilder {
    * @throws AccessDeniedException if the servers refuse the token
    */
   public FlipstoreClient build() {
+    ClassPreloader.startLoading();
     ClientSettings settings = SettingsParser.parseFile(configFile, overrides);
+    ClassPreloader.finishLoading(settings);
     ClusterClient client = ClusterClient.connect(settings);
     client.setLookupListener(lookupListener);
     return client;

@@ -7,6 +7,7 @@ import io.flipstore.cli.local.LocalCommands;
 import io.flipstore.cli.lookup.LookupCommands;
 import io.flipstore.cli.plan.PlanCommands;
 import io.flipstore.cli.server.ServerCommands;
+import io.flipstore.client.embedding.ClassPreloader;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Durations;
 import io.flipstore.runtime.ByteSize;
@@ -30,6 +31,10 @@ public final class Main {
 
   public static void main(String[] arguments) {
     Logging.configure(SERVICE_COMMANDS.contains(getCommandName(arguments)) ? "info" : "warn");
+    if (getCommandName(arguments).equals("get")) {
+      ClassPreloader.startLoading();
+      ClassPreloader.startLoadingTls();
+    }
     int exitCode = 1;
     try {
       exitCode = createCommandLine(arguments).execute(arguments);

@@ -9,6 +9,7 @@ import io.flipstore.cli.UsageException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.CallTrace;
+import io.flipstore.client.embedding.ClassPreloader;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.format.Manifest;
@@ -96,6 +97,7 @@ final class GetCommand implements Callable<Integer> {
       return 0;
     }
     ClientSettings settings = loadSettings();
+    ClassPreloader.finishLoading(settings);
     Explainer explainer = new Explainer();
     try (EmbeddedClient client = EmbeddedClient.connect(settings)) {
       VersionDocument document = lookUpKeys(client, settings.timeout(), explainer);

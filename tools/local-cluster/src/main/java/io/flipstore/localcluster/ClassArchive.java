@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Creates the class data sharing archive that the launcher uses, from the classes that real nodes
- * load. It halves start-up times and lets servers share memory. See journal/local-cluster.md.
+ * Creates the class data sharing archives that the launcher uses, from the classes that real nodes
+ * load. They shorten start-up times and let servers share memory. See journal/local-cluster.md.
  */
 record ClassArchive(Path archiveFile, ClusterDirectory directory) {
   private static final List<String> RECORDING_NODE_IDS =
@@ -30,12 +30,23 @@ record ClassArchive(Path archiveFile, ClusterDirectory directory) {
         : List.of();
   }
 
-  /** Starts a process that creates the archive. Everything also works if it fails. */
-  Process startCreation() throws IOException {
+  /** Starts to create the archive for the default collectors, which oversubscribed nodes use. */
+  Process startDefaultCreation() throws IOException {
+    return startScript("default");
+  }
+
+  /** Starts to create every missing archive. */
+  void startFullCreation() throws IOException {
+    startScript("all");
+  }
+
+  /** Everything also works if the script fails. */
+  private Process startScript(String scope) throws IOException {
     ProcessBuilder builder = Installation.getCurrent().createProcessBuilder(List.of());
     builder.command(
         "bash",
         Installation.getCurrent().home().resolve("libexec/create-class-archive.sh").toString(),
+        scope,
         archiveFile.toString(),
         directory.getFiles().getConfigFile(ConfigProfile.ADMIN).toString());
     RECORDING_NODE_IDS.stream()

@@ -46,7 +46,7 @@ final class ClusterStarter {
       List<LocalNode> firstBatch = members.subList(0, firstServerIndex + 1);
       startBatch(firstBatch);
       firstBatch.clear();
-      missingArchive.get().startCreation().waitFor(ARCHIVE_TIMEOUT);
+      missingArchive.get().startDefaultCreation().waitFor(ARCHIVE_TIMEOUT);
     }
     int batchSize = Math.max(16, 2 * sizing.coreCount());
     for (List<LocalNode> batch :
@@ -59,8 +59,8 @@ final class ClusterStarter {
         HealthWaiter.READY);
 
     // An attached cluster may belong to a benchmark, which background work would disturb.
-    if (missingArchive.isPresent() && !sizing.isOversubscribed() && options.isDetached) {
-      missingArchive.get().startCreation();
+    if (missingArchive.isPresent() && options.isDetached) {
+      missingArchive.get().startFullCreation();
     }
   }
 

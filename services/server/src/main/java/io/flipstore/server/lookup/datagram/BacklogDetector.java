@@ -43,18 +43,23 @@ public final class BacklogDetector {
   /** Records a packet's wait in the socket's buffer, and returns false if it must be dropped. */
   public boolean admitPacket(long waitNanos, long nowNanos) {
     batchPacketCount++;
+    recordWait(waitNanos, 1, nowNanos);
+    return !isOverloaded || waitNanos <= MAX_OVERLOADED_WAIT_NANOS;
+  }
+
+  /** Records the wait of {@code requestCount} packets or lookups. */
+  public void recordWait(long waitNanos, int requestCount, long nowNanos) {
     if (waitNanos < TARGET_WAIT_NANOS) {
       endBacklog();
-      return true;
+    } else if (intervalPacketCount == 0) {
+      startInterval(waitNanos, nowNanos);
+    } else {
+      intervalPacketCount += requestCount;
+      if (intervalPacketCount >= MIN_INTERVAL_PACKETS
+          && nowNanos - startNanos >= MIN_INTERVAL_NANOS) {
+        finishInterval(waitNanos, nowNanos);
+      }
     }
-    if (intervalPacketCount++ == 0) {
-      startNanos = nowNanos;
-      startWaitNanos = waitNanos;
-    } else if (intervalPacketCount >= MIN_INTERVAL_PACKETS
-        && nowNanos - startNanos >= MIN_INTERVAL_NANOS) {
-      finishInterval(waitNanos, nowNanos);
-    }
-    return !isOverloaded || waitNanos <= MAX_OVERLOADED_WAIT_NANOS;
   }
 
   /** Follows the packets that were received together. */
@@ -72,10 +77,17 @@ public final class BacklogDetector {
     if (isOverloaded && isCongested) {
       signal.raiseShare(nowNanos);
     }
-    intervalPacketCount = 0;
+    startInterval(waitNanos, nowNanos);
   }
 
-  private void endBacklog() {
+  private void startInterval(long waitNanos, long nowNanos) {
+    intervalPacketCount = 1;
+    startNanos = nowNanos;
+    startWaitNanos = waitNanos;
+  }
+
+  /** Records that the queue was empty. */
+  public void endBacklog() {
     intervalPacketCount = 0;
     congestedIntervalCount = 0;
     isOverloaded = false;

@@ -75,6 +75,9 @@ final class LookupIoHandler implements IoHandler {
             ? Long.MAX_VALUE
             : Math.min(worker.startBatchLookups(), worker.notifySlowReads());
     flushDatagrams();
+    if (worker != null) {
+      worker.connectionBacklog.finishCycle();
+    }
     int eventCount = sockets.run(socketContext);
     if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
       if (ring.getQueuedCount() > 0 || ring.getCompletionCount() == 0) {

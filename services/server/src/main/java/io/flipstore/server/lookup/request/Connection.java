@@ -103,7 +103,9 @@ public final class Connection extends ByteToMessageDecoder {
         int frameIndex = in.readerIndex();
         FrameType type = Frames.getType(in, frameIndex);
         if (type == FrameType.TIMED_LOOKUP && tokenHash != null) {
-          worker.startLookups(requester, in, nowNanos, nowNanos);
+          requester.reportLoad(worker.connectionBacklog.getLoadShare(nowNanos), nowNanos);
+          int lookupCount = worker.startLookups(requester, in, nowNanos, nowNanos);
+          worker.connectionBacklog.recordLookups(lookupCount, nowNanos);
         } else {
           handleControlFrame(
               type,

@@ -70,11 +70,10 @@ final class ConnectionRequester extends Requester {
 
   /** Adds a LOAD frame to the next flush, if the share is above the one that the client knows. */
   @Override
-  void reportLoad(LoadSignal signal, long nowNanos) {
-    double share = signal.getShare(nowNanos);
+  void reportLoad(double share, long nowNanos) {
     if (share > reportedLoad.getShare(nowNanos) + MIN_REPORTED_LOAD_INCREASE && !isClosed) {
       reportedLoad.setShare(share, nowNanos);
-      signal.writeFrame(replies.getBuffer(), nowNanos);
+      reportedLoad.writeFrame(replies.getBuffer(), nowNanos);
       replies.scheduleFlush();
     }
   }

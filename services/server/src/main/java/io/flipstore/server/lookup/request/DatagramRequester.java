@@ -1,7 +1,6 @@
 package io.flipstore.server.lookup.request;
 
 import io.flipstore.protocol.routing.ReadableTables;
-import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.server.lookup.datagram.ClientSession;
 import io.flipstore.server.lookup.datagram.DatagramWriter;
 import io.flipstore.server.lookup.disk.Disk;
@@ -85,8 +84,8 @@ final class DatagramRequester extends Requester {
   }
 
   @Override
-  void reportLoad(LoadSignal signal, long nowNanos) {
-    writer.updateLoad(signal.getShare(nowNanos), nowNanos);
+  void reportLoad(double share, long nowNanos) {
+    writer.updateLoad(share, nowNanos);
   }
 
   @Override

@@ -31,6 +31,8 @@ public final class LookupWorker implements ReadScheduler.Listener {
   /** Of an error without a message. */
   static final int MAX_ERROR_FRAME_BYTES = 32;
 
+  public final ConnectionBacklog connectionBacklog;
+
   /** One for each disk in use, so that a slow or hung disk takes no slots of the others. */
   private final @Nullable ReadScheduler[] schedulers = new ReadScheduler[Disk.MAX_COUNT];
 
@@ -52,6 +54,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   public LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.shared = shared;
     this.readerFactory = readerFactory;
+    connectionBacklog = new ConnectionBacklog(shared.clock);
     admission = new CallerAdmission(shared, this, slowReads);
     schedulers[0] = new ReadScheduler(this, shared.clock, readerFactory);
   }
@@ -102,10 +105,11 @@ public final class LookupWorker implements ReadScheduler.Listener {
 
   /**
    * Consumes one or more lookup frames that arrived at {@code arrivalNanos}. The caller flushes.
+   * Returns their count.
    *
    * @param in starts with a complete lookup frame
    */
-  void startLookups(Requester requester, ByteBuf in, long arrivalNanos, long nowNanos) {
+  int startLookups(Requester requester, ByteBuf in, long arrivalNanos, long nowNanos) {
     Catalog catalog = shared.catalog;
     batch.readFrames(in, catalog);
     if (!admission.isStartingQueuedLookup()) {
@@ -122,6 +126,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     if (cachedReplies.isReadable()) {
       requester.writeFrames(cachedReplies);
     }
+    return batch.lookupCount;
   }
 
   private void startLookup(

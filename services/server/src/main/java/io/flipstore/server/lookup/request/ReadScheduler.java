@@ -82,7 +82,7 @@ public final class ReadScheduler implements DiskReader.Listener {
     recordEvent(nowNanos);
     read.admissionNanos = nowNanos;
     read.requester.pendingLookupCount++;
-    read.requester.reportLoad(congestion.getSignal(), nowNanos);
+    read.requester.reportLoad(congestion.getSignal().getShare(nowNanos), nowNanos);
     int aheadCount =
         Long.bitCount(~freeSlotBits)
             + (read.lane == Lane.BATCH
@@ -131,7 +131,7 @@ public final class ReadScheduler implements DiskReader.Listener {
     requester.runningReadCount--;
     boolean needsFurtherRead = false;
     try {
-      requester.reportLoad(congestion.getSignal(), nowNanos);
+      requester.reportLoad(congestion.getSignal().getShare(nowNanos), nowNanos);
       needsFurtherRead = listener.processRead(read, failure, nowNanos);
     } catch (RuntimeException | OutOfMemoryError e) {
       requester.handleFailure(e);

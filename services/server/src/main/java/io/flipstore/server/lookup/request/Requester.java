@@ -2,7 +2,6 @@ package io.flipstore.server.lookup.request;
 
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
-import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.traffic.Caller;
 import io.netty.buffer.ByteBuf;
@@ -42,8 +41,8 @@ abstract sealed class Requester permits ConnectionRequester, DatagramRequester {
   /** Handles an exception from writing one of its replies. */
   abstract void handleFailure(Throwable cause);
 
-  /** Passes the load of a disk on with a later reply. */
-  abstract void reportLoad(LoadSignal signal, long nowNanos);
+  /** Passes the share of a {@code LoadSignal} on with a later reply. */
+  abstract void reportLoad(double share, long nowNanos);
 
   /** Returns the buffer to which the caller appends one frame of at most {@code frameBytes}. */
   abstract ByteBuf getBuffer(int frameBytes);

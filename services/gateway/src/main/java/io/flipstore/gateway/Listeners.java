@@ -128,6 +128,12 @@ final class Listeners implements AutoCloseable {
             backend,
             channel,
             throttles.computeIfAbsent(channel.eventLoop(), _ -> new LookupThrottle()));
+    if (sslContext == null) { // TLS decrypts only whole records.
+      channel
+          .config()
+          .setRecvByteBufAllocator(
+              new ReadSizer(() -> queue.isIdle() && !queue.partialRequest.isIncomplete()));
+    }
     protocol.accept(pipeline, queue);
     pipeline.addLast(
         new ChannelInboundHandlerAdapter() {

@@ -182,6 +182,10 @@ public final class Server implements AutoCloseable {
       reconciler.start(heartbeats::requestHeartbeat);
       state.getInventory().builds().keySet().stream().findAny().ifPresent(sources::startWarmUp);
       lookupServer.listen();
+      // A server without files gets its traffic as its downloads finish.
+      if (!state.getInventory().builds().isEmpty()) {
+        lookupServer.startTrafficRamp();
+      }
       heartbeats.start();
       LOG.info(
           "Server {} in zone {} listens on {} and holds {}",

@@ -176,6 +176,13 @@ public final class LookupServer implements AutoCloseable {
     return address;
   }
 
+  /** Asks clients for a rising share of their lookups, unless the warm-up is disabled. */
+  public void startTrafficRamp() {
+    if (settings.warmUpLookups() > 0) {
+      shared.startTrafficRamp();
+    }
+  }
+
   /** Returns whether {@link #listen()} has bound the UDP port too. */
   public boolean acceptsDatagrams() {
     return acceptsDatagrams;

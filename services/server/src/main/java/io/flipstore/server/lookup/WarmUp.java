@@ -7,11 +7,15 @@ import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.datagram.TicketKey;
 import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.ViewPosition;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
+import io.flipstore.protocol.wire.LookupHistogram;
+import io.flipstore.protocol.wire.LookupReport;
+import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.runtime.auth.Principal;
 import io.flipstore.runtime.auth.Right;
@@ -190,8 +194,17 @@ final class WarmUp {
       for (int sent = datagramCount; sent < lookupCount; ) {
         sent += exchangeBatch(connection);
       }
+      connection.sendFrames(WarmUp::writeControlFrames);
       exchangeDatagrams(connection, address, datagramCount);
     }
+  }
+
+  /** The first real client's frames would make a loop load their classes, with lookups waiting. */
+  private static void writeControlFrames(ByteBuf out) {
+    new Subscription(0, Subscription.LargeUpdateMode.OMIT, true, ViewPosition.NONE).writeFrame(out);
+    LookupHistogram histogram = new LookupHistogram();
+    histogram.recordCall(1, 1, 0, 0);
+    new LookupReport("", Map.of(TABLE, histogram)).writeFrames(out);
   }
 
   private static ServedVersion createVersion(int version, OpenPartition partition) {

@@ -117,6 +117,16 @@ class LookupServerTest {
   }
 
   @Test
+  void connectionLearnsOfTheTrafficRampWithItsFirstAnswer() throws IOException {
+    server.startTrafficRamp();
+
+    sendLookups(connection, 1, _ -> "key-5");
+
+    assertThat(Frames.getType(connection.receiveFrame(), 0)).isEqualTo(FrameType.LOAD);
+    assertAnswer("key-5", receiveReply(connection));
+  }
+
+  @Test
   void closingAFileErasesItsCachedRecords() throws IOException {
     assertAnswer("key-5", lookUpKey("key-5"));
 

@@ -103,7 +103,11 @@ public final class Connection extends ByteToMessageDecoder {
         int frameIndex = in.readerIndex();
         FrameType type = Frames.getType(in, frameIndex);
         if (type == FrameType.TIMED_LOOKUP && tokenHash != null) {
-          requester.reportLoad(worker.connectionBacklog.getLoadShare(nowNanos), nowNanos);
+          requester.reportLoad(
+              Math.max(
+                  worker.connectionBacklog.getLoadShare(nowNanos),
+                  shared.startRamp.getLoadShare(nowNanos)),
+              nowNanos);
           int lookupCount = worker.startLookups(requester, in, nowNanos, nowNanos);
           worker.connectionBacklog.recordLookups(lookupCount, nowNanos);
         } else {

@@ -50,7 +50,9 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
     if (session == null) {
       return;
     }
-    writer.updateLoad(backlog.getLoadShare(nowNanos), nowNanos);
+    writer.updateLoad(
+        Math.max(backlog.getLoadShare(nowNanos), shared.startRamp.getLoadShare(nowNanos)),
+        nowNanos);
     ReadableTables tables = shared.endpoint.authorizer().findReadableTables(session.tokenHash);
     DatagramRequester requester =
         pool.isEmpty() ? new DatagramRequester(writer, pool) : pool.removeLast();

@@ -37,6 +37,7 @@ public final class SharedState {
   final TicketIssuer tickets;
   public final TrafficAccounts traffic;
   public final BatchPacer batchPacer;
+  final StartRamp startRamp;
   final ExtentCache extents = new ExtentCache();
   public volatile Catalog catalog = new Catalog(List.of(), null);
   public volatile boolean isDraining;
@@ -52,10 +53,16 @@ public final class SharedState {
     tickets = new TicketIssuer(endpoint.ticketKeys());
     traffic = new TrafficAccounts(endpoint.authorizer()::getTokens, clock.getAsLong());
     batchPacer = new BatchPacer(clock.getAsLong());
+    startRamp = new StartRamp(clock.getAsLong());
     this.relay = relay;
     this.cache = cache;
     clientReports = new ClientReports(relay::getRouting);
     this.damageListener = damageListener;
+  }
+
+  /** Asks clients for a rising share of their lookups during the next seconds. */
+  public void startTrafficRamp() {
+    startRamp.start(clock.getAsLong());
   }
 
   /** Erases the cached keys and values of the matching files. */

@@ -279,6 +279,23 @@ class DatagramEndpointTest {
   }
 
   @Test
+  void restartedServerAsksForLessLoadUntilItsRampEnds() {
+    ByteBuf ping = Unpooled.buffer();
+    Frames.writeHeader(ping, FrameType.PING, 1, 0);
+    shared.startTrafficRamp();
+
+    for (int second = 0; second < 7; second++, nowMillis += 1000) {
+      client.deliverPacket(client.sealRequest(ByteBufUtil.getBytes(ping)));
+    }
+
+    assertThat(client.replies)
+        .map(Reply::frame)
+        .filteredOn(frame -> Frames.getType(frame, 0) == FrameType.LOAD)
+        .map(frame -> Math.round(Frames.slicePayload(frame, 0).readUnsignedShort() / 655.35f))
+        .containsExactly(95, 95, 80, 60, 40, 20);
+  }
+
+  @Test
   void pauseOfTheLoopRaisesNoLoad() throws IOException {
     for (int fastReadCount = 20; fastReadCount < 40; fastReadCount++) {
       sendFastLookups(fastReadCount);

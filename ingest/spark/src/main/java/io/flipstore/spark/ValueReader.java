@@ -72,6 +72,10 @@ interface ValueReader extends Serializable {
       case "timestamp" -> ValueReader::readInstant;
       case "timestamp_ntz" ->
           (source, index) -> LocalDateTime.ofInstant(readInstant(source, index), ZoneOffset.UTC);
+      case "void" ->
+          (source, index) -> {
+            throw new IllegalStateException("A value of type void is not null");
+          };
       default ->
           throw new IllegalArgumentException(
               "Unsupported column type " + type.simpleString() + "; cast it to a string");

@@ -320,6 +320,18 @@ class SparkInputTest {
   }
 
   @Test
+  void columnOfTypeVoidIsNull() throws IOException {
+    Dataset<Row> rows = SESSION.sql("SELECT 'k' AS key, NULL AS a, array() AS b, array(NULL) AS c");
+    Header header = new Header("DataFrame", List.of(rows.columns()), "");
+    ColumnSelection selection =
+        ColumnSelection.selectColumns(header, null, List.of(), LiveManifestLookup.NONE);
+
+    assertThat(
+            SelectedRecords.readRecords(EncodedRows.selectRows(rows, selection.mapColumns(header))))
+        .containsExactly("k={\"a\":null,\"b\":[],\"c\":[null]}");
+  }
+
+  @Test
   void wideFileGetsSmallerBatches() throws IOException {
     String[] columns =
         IntStream.range(0, 256).mapToObj(index -> "id AS c" + index).toArray(String[]::new);

@@ -67,12 +67,17 @@ final class FakeCoordinator {
     }
     List<Lease> leases =
         versions.keySet().stream()
-            .map(version ->
-                new Lease(
-                    TABLE,
-                    version,
-                    leaseMillisByVersion.getOrDefault(version, 600_000L),
-                    findDownloadMillis(version)))
+            .map(version -> {
+              Long downloadMillis = findDownloadMillis(version);
+              return new Lease(
+                  TABLE,
+                  version,
+                  leaseMillisByVersion.getOrDefault(version, 600_000L),
+                  downloadMillis,
+                  /* isIncomplete= */ false,
+                  /* slackMillis= */ downloadMillis == null ? null : downloadMillis / 2,
+                  /* canaryShare= */ null);
+            })
             .toList();
     return new HeartbeatResponse(
         null,

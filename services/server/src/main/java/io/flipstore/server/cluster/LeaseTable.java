@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +34,10 @@ public final class LeaseTable {
       long expiryNanos,
       @Nullable Long deadlineNanos,
       boolean isIncomplete,
-      @Nullable Long slackMillis,
+      long slackMillis,
       @Nullable CanaryShare canaryShare) {}
 
-  private static final Term NO_TERM = new Term(NO_LEASE, null, false, null, CanaryShare.NONE);
+  private static final Term NO_TERM = new Term(NO_LEASE, null, false, 0, CanaryShare.NONE);
 
   private final Map<String, NavigableMap<Long, Term>> termsByTable;
   private final long overrideExpiryNanos;
@@ -61,7 +62,7 @@ public final class LeaseTable {
               sentNanos + durationNanos - durationNanos / CLOCK_DRIFT_DIVISOR,
               deadlineMillis == null ? null : sentNanos + MILLISECONDS.toNanos(deadlineMillis),
               lease.isIncomplete(),
-              lease.slackMillis(),
+              Objects.requireNonNullElse(lease.slackMillis(), 0L),
               lease.canaryShare());
       termsByTable.computeIfAbsent(lease.table(), _ -> new TreeMap<>()).put(lease.version(), term);
     }
@@ -137,8 +138,8 @@ public final class LeaseTable {
     return deadlineNanos == null ? null : getRemainingMillis(deadlineNanos, nowNanos);
   }
 
-  /** Returns {@link Lease#slackMillis()}. */
-  public @Nullable Long getSlackMillis(String table, long version) {
+  /** Returns {@link Lease#slackMillis()}, or 0 if no swap is pending. */
+  public long getSlackMillis(String table, long version) {
     return getTerm(table, version).slackMillis();
   }
 

@@ -35,7 +35,7 @@ final class BackgroundShare {
   /** What the server did during a sample. */
   enum Activity {
     /** No transfer. */
-    QUIET,
+    IDLE,
     /** No transfer, while another group transferred. That group may share the machine. */
     WAITING,
     /** Transfers at no more than {@link #MIN_SHARE} of the base rate. */
@@ -72,7 +72,7 @@ final class BackgroundShare {
    */
   void recordDelay(
       long delayNanos, long runQueueNanos, double seconds, Activity activity, double maxShare) {
-    if (activity == Activity.QUIET) {
+    if (activity == Activity.IDLE) {
       baselineSeconds = Math.min(baselineSeconds + seconds, BASELINE_SECONDS);
       double weight = Math.min(1, seconds / baselineSeconds);
       baselineNanos += weight * (delayNanos - baselineNanos);

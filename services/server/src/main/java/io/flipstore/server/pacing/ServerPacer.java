@@ -66,7 +66,7 @@ public final class ServerPacer {
   private final BackgroundShare replicaShare = new BackgroundShare(OVERLOAD_DELAY);
 
   private Demand demand = new Demand(0, 0, false, 1);
-  private Activity activity = Activity.QUIET;
+  private Activity activity = Activity.IDLE;
   private double meanShare = BackgroundShare.INITIAL_SHARE;
   private long sampledAtNanos = System.nanoTime();
   private long windowStartNanos = sampledAtNanos;
@@ -209,7 +209,7 @@ public final class ServerPacer {
   }
 
   private double predictShare() {
-    boolean isUnused = activity == Activity.QUIET && maintenanceFraction == 1;
+    boolean isUnused = activity == Activity.IDLE && maintenanceFraction == 1;
     return isUnused ? Math.max(1, share.getShare()) : Math.min(share.getShare(), meanShare);
   }
 
@@ -238,7 +238,7 @@ public final class ServerPacer {
       hasTransferred |= disk.pacer.takeTransferMark();
     }
     if (!hasTransferred) {
-      return isOtherGroupsTurn ? Activity.WAITING : Activity.QUIET;
+      return isOtherGroupsTurn ? Activity.WAITING : Activity.IDLE;
     }
     return downloadLimiter.getBytesPerSecond()
             <= settings.baseNetworkRate().bytes() * BackgroundShare.MIN_SHARE

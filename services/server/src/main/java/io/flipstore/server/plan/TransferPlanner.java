@@ -121,10 +121,7 @@ public final class TransferPlanner {
               .getDeadlineRemainingMillis(key.table(), version.routing().version(), nowNanos);
       if (remainingMillis != null) {
         earliestMillis = Math.min(earliestMillis, remainingMillis);
-        long slackMillis =
-            Objects.requireNonNullElse(
-                view.leases().getSlackMillis(key.table(), version.routing().version()),
-                remainingMillis / 2);
+        long slackMillis = view.leases().getSlackMillis(key.table(), version.routing().version());
         targetMillis = Math.min(targetMillis, computeTargetMillis(remainingMillis, slackMillis));
         floorMillis =
             Math.min(

@@ -41,7 +41,7 @@ final class ClusterSetup {
   }
 
   private void startAndPreload(SharedRecords records) throws IOException, InterruptedException {
-    TransferOptions transfer = TransferOptions.createUnlimited(host.getServerRelease());
+    TransferOptions transfer = TransferOptions.UNLIMITED;
     ClusterApi api = new ClusterApi(host.topology());
     Future<List<Build>> hostBuilds = Tasks.startTask(() -> buildShards(api));
     new NodeProcesses(host, transfer.serverSettings()).startNodes();

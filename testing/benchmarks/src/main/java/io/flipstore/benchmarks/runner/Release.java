@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** An installation of any release. */
+/** An installation of this release or the previous one. */
 record Release(Path directory) {
   /** Finds the installation at {@code path}, which may also be a built checkout. */
   static Release findRelease(Path path) {
@@ -32,10 +32,5 @@ record Release(Path directory) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  boolean hasOption(String command, String option) throws IOException, InterruptedException {
-    return Commands.runCommand(getLauncher(), Settings.splitWords(command), "--help")
-        .contains(option);
   }
 }

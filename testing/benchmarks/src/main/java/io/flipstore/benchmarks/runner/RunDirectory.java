@@ -40,23 +40,17 @@ final class RunDirectory {
   }
 
   /** Copies the releases, and writes the cluster's configuration and the settings. */
-  static void prepareRun(Settings requested) throws IOException, InterruptedException {
-    Topology topology = new Topology(requested);
+  static void prepareRun(Settings settings) throws IOException, InterruptedException {
+    Topology topology = new Topology(settings);
     Files.createDirectories(resolvePath("releases"));
-    List<String> releasePaths = new ArrayList<>(requested.getList("other_releases"));
-    releasePaths.addAll(List.of(requested.getText("servers"), requested.getText("client")));
+    List<String> releasePaths = new ArrayList<>(settings.getList("other_releases"));
+    releasePaths.addAll(List.of(settings.getText("servers"), settings.getText("client")));
     for (String path : releasePaths) {
       if (!Files.exists(getCopyPath(path))) {
         Commands.runCommand("cp", "-RL", findRelease(path).directory(), getCopyPath(path));
       }
     }
-    Release release = findRelease(requested.getText("servers"));
-    Settings settings = requested;
-    if (settings.getInt("changed_percent") < 100
-        && !release.hasOption("bench generate", "--changed-percent")) {
-      System.err.println("The release has no patches, so changed_percent is 100");
-      settings = settings.withValue("changed_percent", 100);
-    }
+    Release release = findRelease(settings.getText("servers"));
     boolean hasTls = settings.isEnabled("tls");
     List<Node> blobServices = topology.getNodes(Role.BLOB);
     List<String> endpoints =

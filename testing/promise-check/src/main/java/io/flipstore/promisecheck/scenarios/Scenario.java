@@ -40,9 +40,6 @@ public @interface Scenario {
   /** Whether the cluster starts on the old installation, and without Java callers. */
   boolean isUpgrade() default false;
 
-  /** Whether both releases serve together, which needs an old release of 0.2.0 or later. */
-  boolean mixesReleases() default false;
-
   /** Whether the Java callers of an upgrade use the client of the old installation. */
   boolean usesOldClient() default false;
 

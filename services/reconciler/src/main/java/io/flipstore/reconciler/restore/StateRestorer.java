@@ -41,6 +41,28 @@ import org.jspecify.annotations.Nullable;
  * <p>Placements are taken from the routing, so that servers keep their files. Each dataset's next
  * version gets a number far above any that could have been issued unseen. Where no witness has a
  * fact, the restore deletes nothing, serves nothing new and gives a warning.
+ *
+ * <p>Each source may be newer than the others. These rules merge them:
+ *
+ * <ul>
+ *   <li>A swap that has flipped no zone is published under the new number, with its kind, force
+ *       flag and idempotency keys. So is a cancelled version whose retry has no publish record.
+ *   <li>A swap that has flipped some zones continues with its canary check, and the same builds are
+ *       published after it.
+ *   <li>A rollback without a publish record takes its number, its build and a digest of its
+ *       idempotency key from the routing.
+ *   <li>A live table that a newer routing of the same leader lacks counts as dropped.
+ *   <li>A snapshot outranks the routing of a leader that started from an older disk. An operator's
+ *       rollback under that leader is kept, but an automatic one undoes no publish.
+ *   <li>A snapshot outranks a routing whose active version it has retired, or replaced in some zone
+ *       by an unannounced version, so that no deadline falls back to that version.
+ *   <li>A retained build without a manifest is kept. It counts as purged only if the bucket has its
+ *       publish record and the last leader wrote no snapshot.
+ *   <li>The snapshot's data directory of a server that has another address in the routing counts as
+ *       unerased, unless the server reports that directory.
+ *   <li>A server that is in no routing is removed, and its disk counts as unerased until it
+ *       rejoins. Its drain then resumes, and a decommissioned data directory is refused.
+ * </ul>
  */
 public final class StateRestorer {
   private final Routing routing;

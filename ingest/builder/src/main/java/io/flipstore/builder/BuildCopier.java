@@ -73,7 +73,18 @@ public final class BuildCopier {
       Result result = copyFiles(existing.orElse(manifest), directory);
       // A purge in either cluster deletes a build's manifest before its files.
       checkManifestExists(source, manifest, "source");
-      marker.checkOwned();
+      try {
+        marker.checkOwned();
+      } catch (IOException e) {
+        // A concurrent copy deletes the shared marker after it has written the manifest.
+        Manifest finished =
+            repository
+                .readManifest(manifest.table(), manifest.buildId())
+                .filter(other -> hasSameFiles(other, manifest))
+                .orElseThrow(() -> e);
+        return new Result(
+            finished, result.transferredBytes(), result.patchedCount(), result.reusedCount());
+      }
       if (existing.isPresent()) {
         checkManifestExists(target, manifest, "target");
       } else {

@@ -164,6 +164,27 @@ class BuildCopierTest {
   }
 
   @Test
+  void copySucceedsIfAnotherCopyFinishesFirst() throws IOException {
+    uploadHook =
+        _ -> {
+          uploadHook = _ -> {};
+          copyBuild(base);
+        };
+
+    assertThat(copyBuild(base).manifest()).isEqualTo(base);
+    assertThat(readVerifiedCopy(base)).isEqualTo(base);
+    assertThat(target.head(BucketLayout.getMarkerKey(TABLE, base.buildId()))).isEmpty();
+  }
+
+  @Test
+  void copyFailsIfItsMarkerIsDeleted() throws IOException {
+    uploadHook = _ -> target.delete(BucketLayout.getMarkerKey(TABLE, base.buildId()));
+
+    assertThatThrownBy(() -> copyBuild(base)).hasMessageContaining("abandoned");
+    assertThat(hasCopy(base)).isFalse();
+  }
+
+  @Test
   void damagedFileOnEitherSideFailsTheCopy() throws IOException {
     flipBit(source, getFileKey(base, 1));
     assertThatThrownBy(() -> copyBuild(base)).hasMessageContainingAll("source's", "SHA-256");

@@ -104,6 +104,20 @@ class BuildCommandsTest {
         .startsWith("key,value")
         .containsExactlyInAnyOrder("key,value", "a,1", "b,22", "c,");
     assertThat(parquet).isNotEmptyFile();
+    CLUSTER.runCommand("build", "imported", parquet).assertSuccess();
+    assertThat(
+            CLUSTER
+                .runCommand("inspect", "imported", "--json")
+                .parseJson()
+                .required("content_digest")
+                .asText())
+        .hasSize(16)
+        .isEqualTo(
+            CLUSTER
+                .runCommand("inspect", "exported", "--json")
+                .parseJson()
+                .required("content_digest")
+                .asText());
     CLUSTER
         .runCommand("export", "exported", "--output", directory.resolve("rows.txt"))
         .assertExitCode(2);

@@ -7,6 +7,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.PrintableText;
 import io.flipstore.runtime.ByteSize;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ record Inspection(
     List<String> valueColumns,
     @Nullable InputSnapshot inputSnapshot,
     long recordCount,
+    @Nullable String contentDigest,
     long rawBytes,
     long sizeBytes,
     double sizeRatio,
@@ -44,6 +46,10 @@ record Inspection(
         manifest.valueColumns(),
         manifest.statistics().snapshot(),
         manifest.getRecordCount(),
+        manifest.getContentDigest().stream()
+            .mapToObj(HexFormat.of()::toHexDigits)
+            .findFirst()
+            .orElse(null),
         manifest.getRawBytes(),
         manifest.getSizeBytes(),
         computeRatio(manifest.getSizeBytes(), manifest.getRawBytes()),
@@ -64,7 +70,7 @@ record Inspection(
         Hash seed     %s
         Key column    %s
         Value columns %s
-        Records       %,d
+        Records       %,d%s
         Raw size      %s
         File size     %s (%.3fx raw), of which %s in out-of-line records
         Index memory  %s (%.3f bits per key)
@@ -82,6 +88,7 @@ record Inspection(
         PrintableText.escapeControls(keyColumn),
         PrintableText.escapeControls(String.join(", ", valueColumns)),
         recordCount,
+        contentDigest == null ? "" : ", with content digest " + contentDigest,
         ByteSize.format(rawBytes),
         ByteSize.format(sizeBytes),
         sizeRatio,

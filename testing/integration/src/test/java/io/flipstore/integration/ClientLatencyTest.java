@@ -10,6 +10,7 @@ import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupListener;
 import io.flipstore.client.UnknownTableException;
+import io.flipstore.client.VersionUnavailableException;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.localcluster.LocalCluster;
@@ -48,13 +49,17 @@ class ClientLatencyTest {
           registry.counter("flipstore.keys", "table", table, "result", "error").increment(errors);
         };
     try (FlipstoreClient client =
-        CLUSTER.prepareClient("a").ioThreads(2).lookupListener(listener).build()) {
+        CLUSTER.prepareClient("a").cacheSize(1024).ioThreads(2).lookupListener(listener).build()) {
       for (int index = 0; index < 100; index++) {
         client.get("counted", index < 70 ? "k" : "absent");
       }
+      assertThat(client.getMetrics().cacheHitCount()).isPositive();
       client.getAll("counted", List.of("k", "x", "y"));
       assertThatThrownBy(() -> client.get("counted", new byte[1], 2, Duration.ofMillis(50)))
           .isInstanceOf(FlipstoreException.class);
+      // A token of another cluster fails before its timeout.
+      assertThatThrownBy(() -> client.get("counted", "k", 99))
+          .isInstanceOf(VersionUnavailableException.class);
       assertThatThrownBy(() -> client.get("misspelled", "k"))
           .isInstanceOf(UnknownTableException.class);
     }
@@ -71,17 +76,17 @@ class ClientLatencyTest {
     assertThat(registry.get("flipstore.lookup").timers())
         .singleElement()
         .satisfies(timer -> {
-          assertThat(timer.count()).isEqualTo(102);
+          assertThat(timer.count()).isEqualTo(103);
           assertThat(timer.max(TimeUnit.MILLISECONDS)).isGreaterThanOrEqualTo(50);
         });
     assertThat(registry.get("flipstore.keys").tag("result", "hit").counter().count()).isEqualTo(71);
     waitForMetrics(
-        "flipstore_client_lookup_seconds_count{table='counted',zone='a'} 102\n",
+        "flipstore_client_lookup_seconds_count{table='counted',zone='a'} 103\n",
         "flipstore_client_lookup_seconds_count{table='counted',zone='_other'} 1\n",
         "flipstore_client_lookup_seconds_bucket{table='counted',zone='a',le='0.005'}",
         "flipstore_client_keys_total{result='hit',table='counted',zone='a'} 71.0",
         "flipstore_client_keys_total{result='absent',table='counted',zone='a'} 32.0",
-        "flipstore_client_keys_total{result='error',table='counted',zone='a'} 1.0");
+        "flipstore_client_keys_total{result='error',table='counted',zone='a'} 2.0");
     assertThat(CLUSTER.fetchMetrics("coordinator-0")).doesNotContain("misspelled");
   }
 

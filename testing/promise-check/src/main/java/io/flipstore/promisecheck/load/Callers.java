@@ -31,9 +31,12 @@ import java.util.stream.Stream;
 
 /**
  * The threads that send lookups. Their names are {@code java-ZONE}, {@code java-no-zone}, {@code
- * token-java}, {@code gateway-ZONE-http} and {@code gateway-ZONE-redis}.
+ * java-with-cache}, {@code token-java}, {@code gateway-ZONE-http} and {@code gateway-ZONE-redis}.
  */
 public final class Callers {
+  /** It has the client's default cache and reads hot keys, also if no other caller does. */
+  static final String CACHING_CALLER = "java-with-cache";
+
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(25);
   private static final Duration INTERVAL_PER_KEY = Duration.ofNanos(100_000);
 
@@ -78,6 +81,7 @@ public final class Callers {
     }
     startJavaCaller("java-no-zone", createClientBuilder().build());
     startTokenCaller("java", tokenOperations);
+    startJavaCaller(CACHING_CALLER, createCachingClientBuilder().zone("b").build());
   }
 
   public void startGatewayCallers() {
@@ -168,12 +172,15 @@ public final class Callers {
     return selected;
   }
 
+  private FlipstoreClientBuilder createCachingClientBuilder() {
+    return FlipstoreClient.builder()
+        .configFile(cluster.getConfiguration().getAdminFile())
+        .timeout(Configuration.LOOKUP_TIMEOUT)
+        .bootstrapTimeout(Duration.ofMinutes(1));
+  }
+
   private FlipstoreClientBuilder createClientBuilder() {
-    FlipstoreClientBuilder builder =
-        FlipstoreClient.builder()
-            .configFile(cluster.getConfiguration().getAdminFile())
-            .timeout(Configuration.LOOKUP_TIMEOUT)
-            .bootstrapTimeout(Duration.ofMinutes(1));
+    FlipstoreClientBuilder builder = createCachingClientBuilder();
     return HAS_CLIENT_CACHE && !hasHotKeys ? builder.cacheSize(0) : builder;
   }
 
@@ -193,6 +200,7 @@ public final class Callers {
       List<Operation> datasetOperations) {
     Caller caller = new Caller(name, session, history, datasetsByTable);
     Random random = new Random(tasks.size());
+    boolean readsHotKeys = hasHotKeys || name.equals(CACHING_CALLER);
     names.add(name);
     tasks.add(
         startTask(() -> {
@@ -205,7 +213,7 @@ public final class Callers {
             caller.sendRequest(
                 operation,
                 readsDataset ? IdentityGraph.DATASET : tables.get(random.nextInt(tables.size())),
-                Stream.generate(() -> drawKey(random)).limit(keyCount).toList());
+                Stream.generate(() -> drawKey(random, readsHotKeys)).limit(keyCount).toList());
             sleepFor(REQUEST_INTERVAL.plus(INTERVAL_PER_KEY.multipliedBy(keyCount)));
           }
         }));
@@ -215,8 +223,8 @@ public final class Callers {
    * Draws from a skewed distribution: 1% of the keys get 22% of the lookups that are not for a hot
    * key.
    */
-  private String drawKey(Random random) {
-    if (hasHotKeys && random.nextDouble() < HOT_KEY_SHARE) {
+  private static String drawKey(Random random, boolean readsHotKeys) {
+    if (readsHotKeys && random.nextDouble() < HOT_KEY_SHARE) {
       return Content.getKey(random.nextInt(HOT_KEY_COUNT));
     }
     return Content.getKey((int) (Math.pow(random.nextDouble(), 3) * Content.QUERIED_KEY_COUNT));

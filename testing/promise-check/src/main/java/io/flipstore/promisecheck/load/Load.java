@@ -1,6 +1,7 @@
 package io.flipstore.promisecheck.load;
 
 import static io.flipstore.promisecheck.check.Conditions.expectTrue;
+import static io.flipstore.promisecheck.check.Conditions.sleepFor;
 import static io.flipstore.promisecheck.check.Conditions.waitUntil;
 import static io.flipstore.promisecheck.history.Content.TABLE;
 
@@ -10,6 +11,7 @@ import io.flipstore.promisecheck.history.Event.Read;
 import io.flipstore.promisecheck.history.Event.Result;
 import io.flipstore.promisecheck.history.History;
 import io.flipstore.promisecheck.history.IdentityGraph;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -152,8 +154,15 @@ public final class Load {
     }
   }
 
-  /** Requires that the next lookups of every caller fail, and that none of them times out. */
+  /**
+   * Requires that the next lookups of every caller fail, and that none of them times out. A cache
+   * may answer for another second.
+   */
   public void expectFastErrors() {
+    callers.getNames(ALL_CALLERS).stream()
+        .filter(name -> !name.equals(Callers.CACHING_CALLER))
+        .forEach(name -> setExpectedResult(name, Result.FAST_ERROR));
+    sleepFor(Duration.ofSeconds(1));
     setExpectedResult(ALL_CALLERS, Result.FAST_ERROR);
     expectErrors(TABLE, ".");
     allowErrors();

@@ -32,8 +32,8 @@ public @interface Scenario {
   boolean confinesGateways() default false;
 
   /**
-   * Whether clients keep their caches, and most lookups are for a few keys. Otherwise every lookup
-   * reaches a server.
+   * Whether clients keep their caches, and most lookups are for a few keys. Otherwise only one
+   * caller does, and every lookup of the others reaches a server.
    */
   boolean hasHotKeys() default false;
 

@@ -1,7 +1,9 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.embedding.ProxiedCaller;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the unanswered keys that the connections of one event loop have at the servers. The excess
@@ -23,6 +25,18 @@ final class LookupThrottle {
   private final ArrayDeque<Runnable> waitingConnections = new ArrayDeque<>();
   private int pendingKeyCount;
   private boolean isGivingTurns;
+  private @Nullable LookupThrottle batchCallerThrottle;
+
+  /** Servers delay the keys of batch callers, so those have their own bound and turns. */
+  LookupThrottle selectThrottle(ProxiedCaller caller) {
+    if (!caller.isBatch()) {
+      return this;
+    }
+    if (batchCallerThrottle == null) {
+      batchCallerThrottle = new LookupThrottle();
+    }
+    return batchCallerThrottle;
+  }
 
   /**
    * Returns whether a connection with {@code queuedKeyCount} keys in all its requests may start a

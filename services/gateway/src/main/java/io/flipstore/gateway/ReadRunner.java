@@ -132,7 +132,7 @@ final class ReadRunner {
 
   private void submitOrQueue(Reply reply, TableRead read, Duration timeout) {
     read.isInFlight = true;
-    if (throttle.admitsConnection(queue.getKeyCount())) {
+    if (throttle.selectThrottle(reply.caller).admitsConnection(queue.getKeyCount())) {
       submitRead(reply, read, timeout);
       return;
     }
@@ -145,7 +145,9 @@ final class ReadRunner {
   private void awaitTurn() {
     if (!isAwaitingTurn && !waitingReads.isEmpty()) {
       isAwaitingTurn = true;
-      throttle.awaitTurn(this::submitWaitingReads);
+      throttle
+          .selectThrottle(waitingReads.element().reply().caller)
+          .awaitTurn(this::submitWaitingReads);
     }
   }
 
@@ -187,7 +189,7 @@ final class ReadRunner {
       return;
     }
     reply.taskCount++;
-    throttle.acquireKeys(read.keys.size());
+    throttle.selectThrottle(reply.caller).acquireKeys(read.keys.size());
     future.whenComplete(call::finishCall);
   }
 
@@ -352,7 +354,7 @@ final class ReadRunner {
     private void releaseKeys(int maxKeyCount) {
       int keyCount = Math.min(maxKeyCount, throttledKeyCount);
       throttledKeyCount -= keyCount;
-      throttle.releaseKeys(keyCount);
+      throttle.selectThrottle(reply.caller).releaseKeys(keyCount);
     }
   }
 }

@@ -28,6 +28,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code suppress} and {@code unsuppress} against a cluster of real processes. */
 class SuppressionTest {
@@ -98,6 +99,15 @@ class SuppressionTest {
     runCommand("push devices --expect-rows=3 --wait", writeRows("2"));
     runCommand("unsuppress devices --wait --keys-file", keysFile);
     assertThat(readPresentKeys("devices")).containsExactly("alice", "carol");
+  }
+
+  @Test
+  @ExpectedToFail("The rows that the builder has left out count as lost")
+  void rebuildWithoutTheSuppressedRowsPassesThePublishChecks() throws Exception {
+    pushTable("leads", "1");
+    runCommand("suppress leads alice bob --wait");
+
+    runCommand("push leads", writeRows("2"));
   }
 
   @Test

@@ -61,6 +61,9 @@ public final class RestartingEventLoop extends SingleThreadIoEventLoop {
           notifyRestartListeners(failure);
         }
         super.run();
+        // Netty omits this if the shutdown began during the last tasks. A TLS channel in its
+        // handshake closes only after a delay, and would then stay open.
+        ioHandler().prepareToDestroy();
         return;
       } catch (Throwable e) {
         failure = e;

@@ -3,9 +3,11 @@ package io.flipstore.client.internal.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.protocol.net.Transport;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -50,5 +52,21 @@ class RestartingEventLoopTest {
     } finally {
       group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
+  }
+
+  /** The last client's close ends the loop from one of its tasks. */
+  @Test
+  void closesItsChannelsAfterAShutdownThatBeganInATask() throws InterruptedException {
+    EventLoopGroup group =
+        RestartingEventLoop.createGroup(1, "restarting", Transport.NIO.createIoHandlerFactory());
+    Channel channel = new NioSocketChannel();
+    group.register(channel).sync();
+
+    group.execute(() -> {
+      var unused = group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    });
+    group.terminationFuture().sync();
+
+    assertThat(channel.isOpen()).isFalse();
   }
 }

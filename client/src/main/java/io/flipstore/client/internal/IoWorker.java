@@ -646,7 +646,7 @@ final class IoWorker implements ConnectionListener {
         state.routing.routingLog.getRouting().revision() == 0
             ? "No routing received from the bootstrap servers"
             : "The routing may be out of date: no answering server is in contact with the coordinators";
-    return Failures.createUnreachable(summary, pool.listEndpoints());
+    return Failures.createUnreachable(summary, pool.listEndpoints(), System.nanoTime());
   }
 
   private void runMaintenance() {
@@ -666,7 +666,7 @@ final class IoWorker implements ConnectionListener {
     fallbackServerCount = pool.fallbackServerCount;
     readinessFailure =
         !hasAnsweringServer(nowNanos)
-            ? Failures.createUnreachable("No server is reachable", pool.listEndpoints())
+            ? Failures.createUnreachable("No server is reachable", pool.listEndpoints(), nowNanos)
                 .getMessage()
             : state.routing.revisionConflict;
     hedgeDelayNanos = dispatcher.getHedgeDelayNanos();

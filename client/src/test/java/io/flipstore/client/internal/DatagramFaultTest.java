@@ -306,6 +306,19 @@ class DatagramFaultTest {
     return active == fault ? 0.03 : active == Fault.ALL ? 0.01 : 0;
   }
 
+  @Test
+  void errorNamesTheReplicasThatLeaveDatagramsUnanswered() {
+    QueueingModel model = createModel(1, 1);
+    model.servers.forEach(server -> server.blocksDatagrams = true);
+
+    CompletableFuture<?> result = model.clients.get(0).startRequest(1);
+    model.runUntil(model.nowNanos + 1000 * MILLISECOND);
+
+    assertThatThrownBy(result::join)
+        .hasCauseInstanceOf(UnavailableException.class)
+        .hasMessageContaining(": no reply over UDP for ");
+  }
+
   private static QueueingModel createModel(int serversPerZone, int clientsPerZone) {
     QueueingModel model =
         new QueueingModel(ClientTransport.UDP, 1, serversPerZone, 100_000, clientsPerZone);

@@ -466,7 +466,8 @@ public final class Dispatcher implements Router {
               .filter(Objects::nonNull)
               .toList();
       failRequest(
-          lookup.request, Failures.createNoReplica(lookup, endpoints, state.revisionConflict));
+          lookup.request,
+          Failures.createNoReplica(lookup, endpoints, state.revisionConflict, nowNanos));
     }
   }
 

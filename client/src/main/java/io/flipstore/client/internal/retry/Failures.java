@@ -81,7 +81,7 @@ public final class Failures {
   }
 
   static FlipstoreException createNoReplica(
-      KeyLookup lookup, List<Endpoint> replicas, @Nullable String revisionConflict) {
+      KeyLookup lookup, List<Endpoint> replicas, @Nullable String revisionConflict, long nowNanos) {
     String message =
         "No replica can answer partition "
             + lookup.partition
@@ -93,11 +93,15 @@ public final class Failures {
             + (revisionConflict == null ? "" : "; " + revisionConflict);
     return lookup.lastErrorCode == ErrorCode.OVERLOADED
         ? new OverloadedException(message)
-        : createUnreachable(message, replicas);
+        : createUnreachable(message, replicas, nowNanos);
   }
 
-  /** Appends to {@code summary} why the connections to {@code endpoints} failed. */
-  public static FlipstoreException createUnreachable(String summary, List<Endpoint> endpoints) {
+  /**
+   * Appends to {@code summary} which of {@code endpoints} are silent, or why their connections
+   * failed.
+   */
+  public static FlipstoreException createUnreachable(
+      String summary, List<Endpoint> endpoints, long nowNanos) {
     StringBuilder message = new StringBuilder(summary);
     int describedCount = 0;
     for (Endpoint endpoint : endpoints) {
@@ -109,8 +113,16 @@ public final class Failures {
                 + " refused the token (check token_file): "
                 + failure.reason());
       }
-      if (failure != null && describedCount++ < MAX_DESCRIBED_ENDPOINTS) {
-        message.append("; ").append(endpoint.address).append(": ").append(failure.reason());
+      String reason = failure == null ? null : failure.reason();
+      if (!endpoint.isDown() && endpoint.isUnresponsive(nowNanos)) {
+        reason =
+            "no reply%s for %s ms"
+                .formatted(
+                    endpoint.usesDatagrams() ? " over UDP" : "",
+                    NANOSECONDS.toMillis(endpoint.getSilenceNanos(nowNanos)));
+      }
+      if (reason != null && describedCount++ < MAX_DESCRIBED_ENDPOINTS) {
+        message.append("; ").append(endpoint.address).append(": ").append(reason);
       }
     }
     return new UnavailableException(message.toString());

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.embedding.ProxiedCaller;
 import io.flipstore.client.embedding.RequestObserver;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,12 @@ class EmbeddingTest {
     volatile int remainingBytes;
     volatile boolean isAwaitingRouting;
     volatile boolean isAbandoned;
+    ProxiedCaller caller = ProxiedCaller.NONE;
+
+    @Override
+    public ProxiedCaller getCaller() {
+      return caller;
+    }
 
     @Override
     public synchronized boolean tryKeepAnswer(int valueBytes) {
@@ -102,6 +110,25 @@ class EmbeddingTest {
     server.isUnresponsive = false;
     server.isRefusing = false;
     waitUntil(client::isReady);
+  }
+
+  @Test
+  void delayedLookupsOfABatchCallerBlockNoBatchOfAnotherCaller() {
+    EmbeddedClient client = startReadyClient();
+    cluster.setLookupHandlers(lookup -> {
+      if (!lookup.key.equals("delayed")) {
+        lookup.sendAnswer();
+      }
+    });
+    Observer job = new Observer();
+    job.caller = new ProxiedCaller(1, /* isBatch= */ true, /* isRateLimited= */ false);
+    CompletableFuture<?> delayed =
+        client.getAllAsync(
+            TABLE, Collections.nCopies(10_000, "delayed"), 0, Duration.ofHours(1), job);
+    waitUntil(() -> cluster.getLookupCounts().get(0) > 0);
+
+    assertThat(client.getAll(TABLE, Collections.nCopies(20, "key"))).hasSize(20);
+    assertThat(delayed).isNotDone();
   }
 
   private EmbeddedClient startReadyClient() {

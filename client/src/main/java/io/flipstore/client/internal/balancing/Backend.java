@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
-import io.flipstore.protocol.wire.Lane;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server as replica selection sees it: its windows, and whether it is ejected. Confined to one
@@ -29,6 +29,13 @@ public final class Backend<T extends TimerQueue.Entry> {
   private final SendWindow<T> interactiveWindow;
   private final SendWindow<T> batchWindow;
   private final SendWindow<T> largeValueWindow;
+
+  /**
+   * Servers delay a proxy's batch callers, whose lookups must not fill the window of the others.
+   */
+  private @Nullable SendWindow<T> batchCallerWindow;
+
+  private final long startNanos;
   private boolean isLosing;
   private boolean hasAnsweredSinceLoss;
   private long firstLossNanos;
@@ -40,19 +47,30 @@ public final class Backend<T extends TimerQueue.Entry> {
     interactiveWindow =
         new SendWindow<>(
             this, /* minSize= */ 1, /* initialSize= */ 512, /* maxSize= */ 8192, nowNanos);
-    batchWindow =
-        new SendWindow<>(
-            this, /* minSize= */ 48, /* initialSize= */ 128, /* maxSize= */ 8192, nowNanos);
+    startNanos = nowNanos;
+    batchWindow = createBatchWindow();
     largeValueWindow =
         new SendWindow<>(this, /* minSize= */ 2, /* initialSize= */ 8, /* maxSize= */ 8, nowNanos);
   }
 
-  public SendWindow<T> getWindow(Lane lane) {
-    return switch (lane) {
+  public SendWindow<T> getWindow(ReplicaSelector.Lookup lookup) {
+    return switch (lookup.getLane()) {
       case INTERACTIVE -> interactiveWindow;
-      case BATCH -> batchWindow;
+      case BATCH -> lookup.isFromBatchCaller() ? getBatchCallerWindow() : batchWindow;
       case LARGE_VALUE -> largeValueWindow;
     };
+  }
+
+  private SendWindow<T> getBatchCallerWindow() {
+    if (batchCallerWindow == null) {
+      batchCallerWindow = createBatchWindow();
+    }
+    return batchCallerWindow;
+  }
+
+  private SendWindow<T> createBatchWindow() {
+    return new SendWindow<>(
+        this, /* minSize= */ 48, /* initialSize= */ 128, /* maxSize= */ 8192, startNanos);
   }
 
   /** Records that another replica answered a lookup that this one got first. */
@@ -102,7 +120,9 @@ public final class Backend<T extends TimerQueue.Entry> {
 
   /** Returns whether keys of large batches, or large values, are in flight. */
   public boolean hasBulkLookups() {
-    return !batchWindow.isIdle() || !largeValueWindow.isIdle();
+    return !batchWindow.isIdle()
+        || !largeValueWindow.isIdle()
+        || (batchCallerWindow != null && !batchCallerWindow.isIdle());
   }
 
   public boolean isSheddingLoad(long nowNanos) {

@@ -21,6 +21,9 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   public interface Lookup {
     Lane getLane();
 
+    /** Returns whether a proxy makes it for a token with the batch priority. */
+    boolean isFromBatchCaller();
+
     /** Returns whether its key or value is too long for a datagram. */
     boolean needsConnection();
 
@@ -135,7 +138,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   private int computeCost(
       Backend<T> backend, Replica replica, T lookup, double sheddingRank, long nowNanos) {
     Endpoint endpoint = backend.endpoint;
-    boolean isWindowFull = !backend.getWindow(lookup.getLane()).hasRoom();
+    boolean isWindowFull = !backend.getWindow(lookup).hasRoom();
     // The keys of a batch that leave their zone all prefer the same other one.
     int zoneOrder =
         (endpoint.zone.hashCode() * Double.hashCode(sheddingRank))
@@ -165,7 +168,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
 
   private boolean isBlocked(Backend<T> backend, T lookup, long nowNanos) {
     Endpoint endpoint = backend.endpoint;
-    SendWindow<T> window = backend.getWindow(lookup.getLane());
+    SendWindow<T> window = backend.getWindow(lookup);
     boolean isSilent = endpoint.getReplyWaitNanos(nowNanos) > failoverNanos;
     // Silence alone moves no first attempt away from a server, since others may be silent too.
     boolean mayAvoid =

@@ -105,6 +105,11 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   }
 
   @Override
+  public boolean isFromBatchCaller() {
+    return request.getCaller().isBatch();
+  }
+
+  @Override
   public boolean needsConnection() {
     return needsConnection;
   }

@@ -263,7 +263,7 @@ final class LookupSender {
   }
 
   void sendOrQueue(KeyLookup lookup, Backend<KeyLookup> backend, long nowNanos) {
-    SendWindow<KeyLookup> window = backend.getWindow(lookup.lane);
+    SendWindow<KeyLookup> window = backend.getWindow(lookup);
     if (!window.hasRoom()) {
       queueLookup(lookup, window, nowNanos);
       return;
@@ -298,8 +298,8 @@ final class LookupSender {
         index++) {
       Backend<KeyLookup> backend = selectReplica(request.lookups[index], table, nowNanos);
       if (backend != null
-          && !canAdmitBatch(request, backend.getWindow(request.getLane()), nowNanos)) {
-        return backend.getWindow(request.getLane());
+          && !canAdmitBatch(request, backend.getWindow(request.lookups[index]), nowNanos)) {
+        return backend.getWindow(request.lookups[index]);
       }
     }
     return null;
@@ -373,7 +373,7 @@ final class LookupSender {
       return true;
     }
     boolean isMoved =
-        best.getWindow(lookup.lane).hasRoom()
+        best.getWindow(lookup).hasRoom()
             || (current.isEjected(nowNanos) && !best.isEjected(nowNanos));
     if (!isMoved && !window.hasRoom()) {
       return false;
@@ -381,8 +381,7 @@ final class LookupSender {
     Backend<KeyLookup> next = isMoved ? best : current;
     // A large value that arrives after its deadline has taken the bandwidth of one that would not.
     if (lookup.lane == Lane.LARGE_VALUE
-        && next.getWindow(lookup.lane)
-            .isSlowerThan(request.getRemainingNanos(nowNanos) / 2, nowNanos)) {
+        && next.getWindow(lookup).isSlowerThan(request.getRemainingNanos(nowNanos) / 2, nowNanos)) {
       router.shedRequest(request);
     } else {
       sendOrQueue(lookup, next, nowNanos);

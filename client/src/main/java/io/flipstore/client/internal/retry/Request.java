@@ -107,7 +107,7 @@ public final class Request<T> extends TimerQueue.Entry {
         : null;
   }
 
-  /** Servers delay a batch caller, whose lookups must not fill the window of the other callers. */
+  /** Servers delay a batch caller, so even its single keys are not interactive. */
   Lane getLane() {
     return keys.length > MAX_SMALL_BATCH_KEYS || getCaller().isBatch()
         ? Lane.BATCH

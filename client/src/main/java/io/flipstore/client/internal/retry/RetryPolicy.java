@@ -274,7 +274,7 @@ final class RetryPolicy {
         && (next.endpoint.hasTransport(lookup.needsConnection)
             || attempt.isAtRisk(nowNanos)
             || lookup.isDelayedBulkLookup(nowNanos))
-        && (isLost || next.getWindow(lookup.lane).hasRoom())
+        && (isLost || next.getWindow(lookup).hasRoom())
         && !isCompetingForCapacity(attempt, next, attempt.isAtRisk(nowNanos), nowNanos)) {
       chargeDuplicate(lookup, counters.hedgeCount, nowNanos);
       sender.sendOrQueue(lookup, next, nowNanos);

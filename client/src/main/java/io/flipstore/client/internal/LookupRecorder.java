@@ -47,7 +47,8 @@ final class LookupRecorder implements Dispatcher.Listener {
     }
     recordCall(
         request.table,
-        nowNanos - request.startNanos,
+        // The event loop may have read its clock before a call that the cache answers began.
+        Math.max(0, nowNanos - request.startNanos),
         hitCount,
         request.keys.length - hitCount,
         0,

@@ -42,7 +42,8 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
   @Override
   public void handlePacket(byte[] packet, int length, PacketSocket.Peer peer, long waitNanos) {
     long nowNanos = shared.clock.getAsLong();
-    if (!backlog.admitPacket(waitNanos, nowNanos)) {
+    // Dropped pings would look like a firewall, and clients would add handshakes to the overload.
+    if (!backlog.admitPacket(waitNanos, nowNanos) && length > Datagrams.PING_REQUEST_BYTES) {
       shared.statistics.packets.recordDrops(DropReason.OVERLOADED, 1);
       return;
     }

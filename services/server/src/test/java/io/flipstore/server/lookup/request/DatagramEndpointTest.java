@@ -349,14 +349,17 @@ class DatagramEndpointTest {
   }
 
   @Test
-  void standingQueueInTheSocketRaisesTheLoadAndDropsOldPackets() {
+  void standingQueueInTheSocketRaisesTheLoadAndDropsOldLookupsButNoPing() {
     ByteBuf ping = Unpooled.buffer();
     Frames.writeHeader(ping, FrameType.PING, 1, 0);
     for (int waitMillis = 10; waitMillis < 500; waitMillis++, nowMillis++) {
-      byte[] request = client.sealRequest(ByteBufUtil.getBytes(ping));
-      endpoint.handlePacket(request, request.length, client, MILLISECONDS.toNanos(waitMillis));
+      for (byte[] frames : List.of(createLookups(1), ByteBufUtil.getBytes(ping))) {
+        byte[] request = client.sealRequest(frames);
+        endpoint.handlePacket(request, request.length, client, MILLISECONDS.toNanos(waitMillis));
+      }
     }
     endpoint.finishBatch();
+    assertThat(client.getReplyTypes()).filteredOn(FrameType.PONG::equals).hasSize(490);
     client.replies.clear();
 
     client.deliverPacket(client.sealRequest(ByteBufUtil.getBytes(ping)));

@@ -151,3 +151,17 @@ The figure is the median p99 of the transfer's windows minus that of the steady 
 
 The second swap reached 11.1 ms and slowed to 49 MB/s. The third stayed at or below 0.58 ms, which is 0.15 above the steady window before it. No older release ran through the same period,
 so the machine is the likely cause of the second swap's tail, but not a proven one. In three alternating pairs of shorter swaps afterwards, the p99 was level with that of 0.2.0.
+
+## The safepoint thread had a lower priority than the loops that waited for it
+On saturated machines, servers stopped for up to 9 s, and missed their heartbeats. I first suspected idle-class transfer threads, which are not the default, and then ZGC's allocation stalls, of which the log had none.
+The log showed safepoints instead: with 12 servers on one core they took 60 to 133 ms on average, and up to 7.7 s, of which under 1 ms was work.
+The JVM's "VM Thread" stops and releases all others. It ran at the default priority, behind compilers, transfers and the loops of other servers.
+
+Six servers on two cores swapped repeatedly under 7,000 lookups/s, while a script changed that thread's nice value every 3 s.
+
+| Nice value | Safepoints | Mean; p50; p90; longest, in ms | Mean time to reach |
+|---|---|---|---|
+| 0 | 117 | 13.0; 1.70; 50.3; 121 | 2.1 |
+| -10, as the loops | 102 | 4.25; 0.26; 10.5; 80 | 2.2 |
+
+The server now raises it (`ThreadPriorities`). What remains is the wait for a preempted Java thread of normal priority to reach the safepoint.

@@ -11,6 +11,7 @@ import io.flipstore.server.lookup.request.SharedState;
 import io.flipstore.server.lookup.socket.PacketSocket;
 import io.flipstore.server.lookup.socket.PacketSockets;
 import io.flipstore.server.lookup.system.IoUring;
+import io.flipstore.server.lookup.system.ThreadPriorities;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -71,7 +72,8 @@ final class LookupLoops implements AutoCloseable {
               readPool,
               settings.transport() == LookupTransport.IO_URING ? ringOpener : null));
     }
-    lookupLoops.forEach(LookupLoop::raisePriority);
+    lookupLoops.forEach(loop -> loop.execute(ThreadPriorities::raiseCurrentThread));
+    ThreadPriorities.raiseSafepointThread();
     acceptLoop =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("accept", true), socketTransport.createIoHandlerFactory());

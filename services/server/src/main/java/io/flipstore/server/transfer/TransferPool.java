@@ -91,7 +91,10 @@ final class TransferPool {
           case BATCH -> Libc.SCHED_BATCH;
           case IDLE -> Libc.SCHED_IDLE;
         };
-    int result = Libc.IS_AVAILABLE ? Libc.setThreadScheduling(policy, /* timeSliceNanos= */ 0) : 0;
+    int result =
+        Libc.IS_AVAILABLE
+            ? Libc.setThreadScheduling(Libc.CURRENT_THREAD, policy, /* timeSliceNanos= */ 0)
+            : 0;
     if (result != 0) {
       ERRORS.warn("Transfers run at normal priority: sched_setattr failed with errno " + -result);
     }

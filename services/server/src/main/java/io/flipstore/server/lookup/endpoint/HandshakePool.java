@@ -41,8 +41,9 @@ public final class HandshakePool implements AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck")
   private static void runComputation(Runnable computation) {
     if (Libc.IS_AVAILABLE) {
-      Libc.setThreadNiceOffset(0); // The thread inherits the priority of the loop that starts it.
-      Libc.setThreadScheduling(Libc.SCHED_BATCH, /* timeSliceNanos= */ 0);
+      Libc.setThreadNiceOffset(
+          Libc.CURRENT_THREAD, 0); // The thread inherits the priority of the loop that starts it.
+      Libc.setThreadScheduling(Libc.CURRENT_THREAD, Libc.SCHED_BATCH, /* timeSliceNanos= */ 0);
     }
     computation.run();
     Thread.yield();

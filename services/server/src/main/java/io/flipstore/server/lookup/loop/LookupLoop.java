@@ -6,7 +6,6 @@ import io.flipstore.server.lookup.request.LookupWorker;
 import io.flipstore.server.lookup.request.SharedState;
 import io.flipstore.server.lookup.socket.PacketSocket;
 import io.flipstore.server.lookup.system.IoUring;
-import io.flipstore.server.lookup.system.Libc;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -21,15 +20,6 @@ import org.jspecify.annotations.Nullable;
  * tasks.
  */
 public final class LookupLoop extends SingleThreadIoEventLoop {
-  /** The shortest that Linux allows, so that a lookup preempts transfers and the JIT compiler. */
-  private static final long TIME_SLICE_NANOS = 100_000;
-
-  /**
-   * At equal weights, a loop that has used its share of a core waits for the next timer tick, up to
-   * 4 ms. This leaves a competing thread 10% of the core. See journal/swap-tail-causes.md.
-   */
-  private static final int NICE_OFFSET = -10;
-
   private static final long TASK_BUDGET_NANOS = 300_000;
 
   public final LookupWorker worker;
@@ -87,16 +77,6 @@ public final class LookupLoop extends SingleThreadIoEventLoop {
   /** Blocks until the loop's UDP sockets are closed. */
   public void stopDatagrams() {
     submit(handler::closeDatagrams).syncUninterruptibly();
-  }
-
-  /** Lets the loop preempt other threads, as far as the process is permitted to. */
-  public void raisePriority() {
-    if (Libc.IS_AVAILABLE) {
-      execute(() -> {
-        Libc.setThreadNiceOffset(NICE_OFFSET);
-        Libc.setThreadScheduling(Libc.SCHED_OTHER, TIME_SLICE_NANOS);
-      });
-    }
   }
 
   @Override

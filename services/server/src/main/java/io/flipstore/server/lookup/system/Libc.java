@@ -61,6 +61,7 @@ public final class Libc {
   static final int CLOCK_BOOTTIME = 7;
   private static final int ENOENT = 2;
 
+  public static final int CURRENT_THREAD = 0;
   public static final int SCHED_OTHER = 0;
   public static final int SCHED_BATCH = 3;
   public static final int SCHED_IDLE = 5;
@@ -107,31 +108,30 @@ public final class Libc {
   }
 
   /**
-   * Sets the calling thread's scheduling policy, and keeps its nice value. Returns 0 or a negated
-   * errno.
+   * Sets a thread's scheduling policy, and keeps its nice value. Returns 0 or a negated errno.
    *
    * @param timeSliceNanos 0 for the default; from Linux 6.12, a waking thread preempts threads with
    *     longer slices
    */
-  public static int setThreadScheduling(int policy, long timeSliceNanos) {
+  public static int setThreadScheduling(int threadId, int policy, long timeSliceNanos) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
-      int result = callSystem(SYS_SCHED_GETATTR, 0, attributes.address(), SCHED_ATTR_BYTES);
+      int result = callSystem(SYS_SCHED_GETATTR, threadId, attributes.address(), SCHED_ATTR_BYTES);
       attributes.set(JAVA_INT, SCHED_POLICY_OFFSET, policy);
       attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, timeSliceNanos);
-      return result < 0 ? result : callSystem(SYS_SCHED_SETATTR, 0, attributes.address());
+      return result < 0 ? result : callSystem(SYS_SCHED_SETATTR, threadId, attributes.address());
     }
   }
 
   /**
-   * Sets the calling thread's nice value to that of the process's main thread plus {@code offset}.
-   * Returns 0 or a negated errno. Lowering the value needs CAP_SYS_NICE or a raised RLIMIT_NICE.
+   * Sets a thread's nice value to that of the process's main thread plus {@code offset}. Returns 0
+   * or a negated errno. Lowering the value needs CAP_SYS_NICE or a raised RLIMIT_NICE.
    */
-  public static int setThreadNiceOffset(int offset) {
+  public static int setThreadNiceOffset(int threadId, int offset) {
     int result = callSystem(SYS_GETPRIORITY, PRIO_PROCESS, ProcessHandle.current().pid());
     return result < 0
         ? result
-        : callSystem(SYS_SETPRIORITY, PRIO_PROCESS, 0, NICE_BIAS - result + offset);
+        : callSystem(SYS_SETPRIORITY, PRIO_PROCESS, threadId, NICE_BIAS - result + offset);
   }
 
   /** Opens {@code path} for reading, with no read-ahead, and returns the file descriptor. */

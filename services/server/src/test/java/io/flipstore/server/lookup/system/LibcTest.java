@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,13 +24,14 @@ class LibcTest {
     int processNice = readNiceValue("self");
     FutureTask<Integer> task =
         new FutureTask<>(() -> {
-          int result = Libc.setThreadNiceOffset(offset);
+          int result = Libc.setThreadNiceOffset(Libc.CURRENT_THREAD, offset);
           int expectedNice =
               offset < 0 && result == -EACCES
                   ? processNice
                   : Math.clamp(processNice + offset, -20, 19);
           assertThat(readNiceValue("thread-self")).isEqualTo(expectedNice);
-          assertThat(Libc.setThreadScheduling(Libc.SCHED_OTHER, 100_000)).isZero();
+          assertThat(Libc.setThreadScheduling(Libc.CURRENT_THREAD, Libc.SCHED_OTHER, 100_000))
+              .isZero();
           assertThat(readNiceValue("thread-self")).isEqualTo(expectedNice);
           return result;
         });
@@ -37,6 +39,22 @@ class LibcTest {
 
     assertThat(task.get()).isIn(0, -EACCES);
     assertThat(readNiceValue("self")).isEqualTo(processNice);
+  }
+
+  @Test
+  void givesTheSafepointThreadThePriorityOfALoop() throws Exception {
+    assumeTrue(Libc.IS_AVAILABLE);
+    FutureTask<Integer> loopNice =
+        new FutureTask<>(() -> {
+          ThreadPriorities.raiseCurrentThread();
+          return readNiceValue("thread-self");
+        });
+    Thread.ofPlatform().start(loopNice);
+
+    ThreadPriorities.raiseSafepointThread();
+
+    assertThat(readNiceValue("self/task/" + ThreadPriorities.findSafepointThread().orElseThrow()))
+        .isEqualTo(loopNice.get());
   }
 
   private static int readNiceValue(String procEntry) throws IOException {

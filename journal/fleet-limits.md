@@ -70,3 +70,7 @@ The client machines broke first at 2 million/s, and a full fleet with larger one
 10. Does a four-core server carry its share of 2 million/s, which is 33,000/s, through a swap? At which rate does it break, and does the fleet then shed the excess and recover?
 11. At its share of 500,000/s on 30 servers, does staging 100 MB/s raise the p99?
 12. Do servers with a quarter of a core each survive a swap, and a zone that is cut off?
+
+## Questions for the seventh
+13. On 90 servers, how long do the five repairs take, against their limits?
+14. At a quarter of a core, what remains once the safepoint thread has priority and pings are answered?

@@ -10,6 +10,7 @@ final class ValueEncoder {
   private static final int CODE_SHIFT = 5;
 
   private final ValueTokenizer tokenizer;
+  private final TokenHashTable hashTable;
 
   // Each entry is a code, shifted by CODE_SHIFT, plus its length in bits.
   private final int[] codesByToken;
@@ -26,6 +27,7 @@ final class ValueEncoder {
     codesByToken = new int[tokenizer.getTokenCount()];
     escapesByContext = new int[tables.size()];
     singleByteCodes = new int[tables.size() * Alphabet.BYTE_VALUE_COUNT];
+    hashTable = new TokenHashTable(tables.size(), tokenizer.getTokenCount());
     int token = 0;
     for (; token < tokenizer.getEscapedCount(); token++) {
       codesByToken[token] = (token << CODE_SHIFT) | tokenizer.getSymbol(token).codeBits();
@@ -38,6 +40,7 @@ final class ValueEncoder {
       }
       escapesByContext[context] = codesByToken[escapeToken];
       addSingleByteCodes(context, escapeToken + 1, token);
+      addHashedTokens(tables, context, escapeToken + 1, token);
     }
   }
 
@@ -54,9 +57,31 @@ final class ValueEncoder {
     int pendingBitCount = 0;
     int context = 0;
     for (int offset = 0; offset < length && outputOffset <= maxOffset; ) {
-      int entry = singleByteCodes[context * Alphabet.BYTE_VALUE_COUNT + (value[offset] & 0xFF)];
+      int entry = getSingleByteCode(context, value[offset]);
+      long match;
       if (entry != 0) {
+        // Four codes fit in the pending bits, so a run needs one store for four bytes.
+        int second = getSingleByteCode(context, value[offset + 1]);
+        int third = getSingleByteCode(context, value[offset + 2]);
+        int fourth = getSingleByteCode(context, value[offset + 3]);
+        if (second != 0 && third != 0 && fourth != 0 && offset + 3 < length) {
+          pendingBits |= getCode(entry) << pendingBitCount;
+          pendingBitCount += getCodeBits(entry);
+          pendingBits |= getCode(second) << pendingBitCount;
+          pendingBitCount += getCodeBits(second);
+          pendingBits |= getCode(third) << pendingBitCount;
+          pendingBitCount += getCodeBits(third);
+          entry = fourth;
+          offset += 3;
+        }
         offset++;
+      } else if (context != 0
+          && (match = hashTable.findMatch(context, value, offset, length))
+              != TokenHashTable.UNKNOWN) {
+        // Context 0 has the values without members, whose tokens often share their first bytes.
+        entry = TokenHashTable.getCode(match);
+        offset += TokenHashTable.getLength(match);
+        context = TokenHashTable.getNextContext(match);
       } else {
         int token = tokenizer.findToken(context, value, offset, length);
         if (token < tokenizer.getEscapedCount()) {
@@ -81,6 +106,10 @@ final class ValueEncoder {
     return outputOffset + 1 - destinationOffset;
   }
 
+  private int getSingleByteCode(int context, byte value) {
+    return singleByteCodes[context * Alphabet.BYTE_VALUE_COUNT + (value & 0xFF)];
+  }
+
   private void addSingleByteCodes(int context, int firstToken, int endToken) {
     int[] tokenCounts = new int[Alphabet.BYTE_VALUE_COUNT];
     for (int token = firstToken; token < endToken; token++) {
@@ -90,6 +119,21 @@ final class ValueEncoder {
         singleByteCodes[context * Alphabet.BYTE_VALUE_COUNT + (text[0] & 0xFF)] =
             isSingle ? codesByToken[token] : 0;
       }
+    }
+  }
+
+  private void addHashedTokens(
+      List<SymbolTable> tables, int context, int firstToken, int endToken) {
+    for (int token = firstToken; token < endToken; token++) {
+      SymbolTable.Symbol symbol = tokenizer.getSymbol(token);
+      byte[] text = symbol.expandText(tables);
+      hashTable.addToken(
+          context,
+          token,
+          text,
+          tokenizer.getNextContext(context, token),
+          codesByToken[token],
+          /* isFinal= */ symbol.nextContext() != 0 || !tokenizer.startsPrefix(text[0]));
     }
   }
 

@@ -13,6 +13,10 @@ final class BucketSorter {
   private static final int OFFSET_BITS = 31;
 
   private static final int PREFETCH_RECORDS = 64;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The processor's own prefetcher follows the rest of a longer record. */
+  private static final int MAX_PREFETCH_BYTES = 1024;
 
   private final HashFunction hashFunction;
 
@@ -100,12 +104,15 @@ final class BucketSorter {
     return order != 0 ? order : SpillRecord.compareKeys(data, firstOffset, data, secondOffset);
   }
 
-  /** Loads both ends of each record in a short loop, so that the cache misses overlap. */
+  /** Loads each cache line of each record in a short loop, so that the cache misses overlap. */
   private void prefetchRecords(int start, int end) {
     int sum = 0;
     for (int index = start; index < end; index++) {
       int offset = getOffset(entries[index]);
-      sum += data[offset + SpillRecord.getLength(data, offset) - 1];
+      int length = Math.min(SpillRecord.getLength(data, offset), MAX_PREFETCH_BYTES);
+      for (int last = offset + length - 1; last > offset; last -= CACHE_LINE_BYTES) {
+        sum += data[last];
+      }
     }
     prefetchedByteSum = sum;
   }

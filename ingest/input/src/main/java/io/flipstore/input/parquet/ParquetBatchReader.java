@@ -160,16 +160,7 @@ final class ParquetBatchReader implements AutoCloseable {
   }
 
   private static ParquetColumn addNulls(ParquetColumn values, Validity validity) {
-    if (!validity.hasNulls()) {
-      return values;
-    }
-    return (index, target) -> {
-      if (validity.isNull(index)) {
-        target.setNull();
-      } else {
-        values.copyValue(index, target);
-      }
-    };
+    return validity.hasNulls() ? new ParquetColumn.NullableColumn(values, validity) : values;
   }
 
   /**

@@ -57,6 +57,7 @@ public final class ParquetDecoder implements FileDecoder {
   private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
   private static final int COLUMNS_PER_SPLIT = 128;
   private static final int MAX_BATCH_SIZE_FACTOR = 16;
+  private static final int PREFETCH_ROW_COUNT = 256;
 
   /** Hardwood's limit for the decoded pages of one file. Its default is the whole heap. */
   private static final String WORKING_SET_PROPERTY = WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY;
@@ -113,6 +114,9 @@ public final class ParquetDecoder implements FileDecoder {
 
   /** The rows that the current {@link #batchReader} has returned. */
   private long batchRowCount;
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private int prefetchedSum;
 
   public ParquetDecoder(
       FileContent content,
@@ -429,6 +433,9 @@ public final class ParquetDecoder implements FileDecoder {
             .toArray(Field[]::new);
     ParquetColumn[] columns = batch.columns().toArray(ParquetColumn[]::new);
     for (int row = split.firstIndex(); row < batch.rowCount(); row++) {
+      if (row % PREFETCH_ROW_COUNT == 0) {
+        prefetchRows(columns, row, Math.min(row + PREFETCH_ROW_COUNT, batch.rowCount()));
+      }
       if (deleted != null && deleted.test(firstRow - 1 + row)) {
         continue;
       }
@@ -438,6 +445,14 @@ public final class ParquetDecoder implements FileDecoder {
       output.emitRow(firstRow + row);
     }
     return true;
+  }
+
+  private void prefetchRows(ParquetColumn[] columns, int start, int end) {
+    int sum = 0;
+    for (ParquetColumn column : columns) {
+      sum += column.prefetchValues(start, end);
+    }
+    prefetchedSum = sum;
   }
 
   @Override

@@ -48,14 +48,14 @@ final class ParquetValues {
       case INT64 -> {
         long[] values = reader.getLongs();
         yield isSignedInteger(schema)
-            ? (index, target) -> target.setLong(values[index])
+            ? new ParquetColumn.LongColumn(values)
             : convertValues(schema, index -> values[index]);
       }
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
           isText(schema.logicalType())
                   && reader.getColumnSchema().type() == PhysicalType.FIXED_LEN_BYTE_ARRAY
               ? capturePaddedText(reader.getBinaryValues())
-              : captureBytes(reader.getBinaryValues(), schema);
+              : captureBytes(reader, schema);
     };
   }
 
@@ -81,10 +81,10 @@ final class ParquetValues {
     };
   }
 
-  private ParquetColumn captureBytes(BinaryValues values, PrimitiveNode schema) {
+  private ParquetColumn captureBytes(ColumnReader reader, PrimitiveNode schema) {
+    BinaryValues values = reader.getBinaryValues();
     if (isText(schema.logicalType())) {
-      return (index, target) ->
-          target.setText(values.buffer(index), values.start(index), values.length(index));
+      return new ParquetColumn.TextColumn(values, reader.getLeafValidity());
     }
     if (schema.logicalType() == null
         && schema.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY

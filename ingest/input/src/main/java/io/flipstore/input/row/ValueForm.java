@@ -2,9 +2,9 @@ package io.flipstore.input.row;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The form of a field's stored text. Unlike {@link ColumnType} it needs no schema, so it also shows
@@ -32,12 +32,17 @@ enum ValueForm {
   private static final int DATE_BYTES = "2000-01-01".length();
   private static final Pattern INTEGER_AS_FLOAT_PATTERN =
       Pattern.compile("-?(\\d+\\.0+|\\d([.,]\\d+)?[eE]\\+?\\d+)");
-  private static final long[] MISSING_TEXTS =
-      Stream.of(
-              "", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "#N/A", "NULL", "null", "None", "\\N",
-              "[]", "{}")
+  private static final List<String> MISSING_TEXTS =
+      List.of(
+          "", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "#N/A", "NULL", "null", "None", "\\N", "[]",
+          "{}");
+  private static final long[] PACKED_MISSING_TEXTS =
+      MISSING_TEXTS.stream()
           .mapToLong(text -> packText(text.getBytes(US_ASCII), 0, text.length()))
           .toArray();
+
+  /** By first byte, whether a field that is not binary can have another form than TEXT. */
+  private static final boolean[] NEEDS_INSPECTION = listInspectedBytes();
 
   String getStoredName() {
     return name().toLowerCase(Locale.ROOT);
@@ -58,6 +63,24 @@ enum ValueForm {
     if (field.isLong) {
       return INTEGER;
     }
+    if (field.length > 0
+        && field.type != Field.Type.BINARY
+        && !NEEDS_INSPECTION[field.array[field.offset] & 0xFF]) {
+      return TEXT;
+    }
+    return inspectField(field);
+  }
+
+  private static boolean[] listInspectedBytes() {
+    boolean[] isInspected = new boolean[1 << Byte.SIZE];
+    "+-0123456789[{".chars().forEach(firstByte -> isInspected[firstByte] = true);
+    MISSING_TEXTS.stream()
+        .filter(text -> !text.isEmpty())
+        .forEach(text -> isInspected[text.charAt(0)] = true);
+    return isInspected;
+  }
+
+  private static ValueForm inspectField(Field field) {
     byte[] text = field.array;
     int start = field.offset;
     int end = start + Math.min(field.length, MAX_INSPECTED_BYTES);
@@ -85,7 +108,7 @@ enum ValueForm {
 
   private static boolean isMissing(byte[] text, int start, int end) {
     long packed = packText(text, start, end);
-    for (long missingText : MISSING_TEXTS) {
+    for (long missingText : PACKED_MISSING_TEXTS) {
       if (missingText == packed) {
         return true;
       }

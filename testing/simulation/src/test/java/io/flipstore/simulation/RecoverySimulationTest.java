@@ -127,7 +127,7 @@ class RecoverySimulationTest {
             added,
             () -> {
               for (int index = 0; index < added.size(); index++) {
-                cluster.scheduler.scheduleOnce(index % 5 * 4_000, added.get(index)::startProcess);
+                cluster.scheduler.scheduleOnce(index % 5 * 4_000L, added.get(index)::startProcess);
               }
             });
 

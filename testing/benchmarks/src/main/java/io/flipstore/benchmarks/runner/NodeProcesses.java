@@ -205,8 +205,11 @@ final class NodeProcesses {
     if (isServer && settings.getInt("servers_per_process") > 1) {
       return createMultiServerCommand(getProcessNodes(node));
     }
+    // Linux applies nice values only within a session's autogroup. In separate sessions, one
+    // server's transfers and compilers would delay the lookups of another on the same cores.
+    boolean sharesSession = isServer && host.isOnlyHost() && !cores.server().equals(cores.all());
     return Commands.createCommand(
-        "setsid",
+        sharesSession ? List.of() : List.of("setsid"),
         "env",
         "FLIPSTORE_JAVA_OPTIONS="
             + (isServer

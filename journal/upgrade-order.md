@@ -27,3 +27,35 @@ used only commands that both releases have. Such requests now use a path that 0.
 `upgrade-with-alternating-leaders` failed with it: with the only upgraded coordinator down, neither holds, and `wait` found no leader. A command now asks the coordinator that answered 404 for its role.
 
 0.1.0 still needs its order. Supporting any order from it would mean writing state version 1 and speaking protocol version 1 again.
+
+## From 0.4.0
+
+**Problem.** A client switches to datagrams in the middle of an upgrade, and a firewall may then drop them. No scenario blocked UDP while releases were mixed, and none returned to the old release.
+The hardest order has the coordinators last, because the first upgraded leader makes all servers offer datagrams at once.
+
+These scenarios ran against e95a4f1a, on three cores that also compiled and ran other tests. Every run passed. A scenario allows errors only from the gateway's callers, during the gateway's own restart.
+
+| Order | Answers with UDP open | With UDP blocked |
+|---|---|---|
+| Clients, coordinators, servers | 314,728 | 334,778 |
+| Servers, coordinators, clients | 331,901 | 337,650 |
+| Clients, servers, coordinators, and then `finalize-upgrade` | 215,317 | 204,495 |
+| The same without `finalize-upgrade`, and back to 0.4.0 | 462,891 | |
+| Alternating leaders | 515,869 | |
+| Old clients throughout | 496,679 | |
+| Commands first; commands last; one node at a time | 93,533; 86,488; 99,653 | |
+
+**What was deleted.** A rolling upgrade now starts from 0.4.0, so the code for running beside 0.3.0 or earlier is gone: probes for old routes, the suffix `/conditional` in commands, a second lookup of a
+rollback's key, defaults for fields that 0.4.0 always sends, the state of a retry that was recorded but not marked so, and the handshake's support for 0.1.0 and 0.2.0.
+The test for each remark was whether a stopped cluster of that release could have left the case on a disk or in the bucket. If so, the code stayed.
+
+| Looked like such code | Why it stayed |
+|---|---|
+| `settings.json` beside the snapshots | It keeps a freeze when the newest snapshot is damaged |
+| The key's fingerprint in the build id of a `push` | Stored ids have it, so its reader stays, and the writer is one line |
+| Leases of unknown duration | A restore has them too |
+| The 75 s after which a purge counts a builder as stopped | It was chosen for 0.1.0, which wrote once a minute, but it also tolerates a paused builder |
+
+Four known issues were facts that 0.3.0 never recorded. No change can fix them, so they moved to the upgrade guide, and their expected-failure tests were deleted.
+
+**A wrong guess.** I made two fields of `LookupReportBatch` primitive, since 0.4.0 always sends them. `JsonCompatibilityTest` refused the changed types, and a missing field would have been read as 0. They are now required.

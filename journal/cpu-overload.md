@@ -46,7 +46,22 @@ The figure is the mean share that the replies asked clients to send elsewhere. T
 In the run with that steal time, the new server had 77% at 200%, and 5 lookups failed afterwards.
 With one slow replica of four and 20 clients, three quarters of the lookups crossed zones with both versions, and none failed. The client's ejection had already covered that case.
 
+## Connections
+A connection's lookups have no arrival time, so a server with only TCP clients raised no signal. `SO_TIMESTAMP` needs `recvmsg`, which Netty's stream channels do not call.
+But a cycle of the loop reads every ready connection, so its duration is the wait of what arrives meanwhile. `ConnectionBacklog` passes one duration per cycle to the same detector.
+After a pause the cycles shrink by the load's share of the capacity, which is the drain rate that the detector already accepts. One sample per lookup would make a single long cycle look like a standing queue.
+A cycle without a lookup, or a wait of a quarter of the next cycle, ends the backlog, so periodic large batches raise nothing. No lookup is dropped, since that would need its decryption and a reply.
+
+One of two replicas ran interpreted, with 800 lookups of a generator that ignores the signal in flight and a median of 41 to 71 ms. Two alternating runs:
+
+| | Old | New |
+|---|---|---|
+| Replies with `LOAD`, of 40 on another connection; the highest share | 0; 0 | 40 and 40; 0.83 and 0.90 |
+| p99 of ten real TCP clients at 500 lookups/s, ms | 9.8; 11.5 | 6.6; 8.8 |
+
+The clients' ejection already avoided most of that replica, and the second row is within the machine's noise.
+
 ## What remains
-- Connections have no arrival time, so a server with only TCP clients still raises no signal for CPU time. Neither does the `nio` transport.
+- Datagrams of the `nio` transport have no arrival time, and raise no signal for CPU time.
 - A client learns the share from a reply, and it falls by 0.5 a second. So a client that asks a server once a second follows at most half of it.
 - The client's queueing model uses `CongestionDetector` without the two new bounds, and has no `BacklogDetector`.

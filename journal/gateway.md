@@ -105,3 +105,41 @@ Getting under the floor needs the callers' sockets and the client's on one io_ur
 | The three constant HTTP headers encoded once | Header code fell from 4.8 to 3.6% of the samples | Yes |
 
 HTTP cost 59.7 and 62.4 µs in that series, against 54.5 and 56.5 for 0.4.0. With 32 pipelined lookups of absent keys, the gateway cost 14 to 17 µs against 11 to 13 for 0.4.0, which encrypts nothing in this set-up.
+
+### A second count
+One core each for the gateway, two servers and the same generator, with a load average of 100 to 145 on 32 cores. Times are medians of 7 to 11 alternating seconds.
+
+| Per lookup at 15,000/s | Redis protocol | HTTP |
+|---|---|---|
+| CPU time, µs: 0.4.0 over TLS; with datagrams | 45.6; 43.8 | 47.0; 47.3 |
+| System calls: sends, receives, others | 1.8, 2.3, 0.9 | 1.7, 2.2, 0.8 |
+| Wake-ups; hand-offs to another thread | 0.34; 0 | 0.34; 0 |
+| Allocation, sampled | 4.4 KB | 6.7 KB |
+
+The kernel has 58% of the samples, so a gateway whose Java code cost nothing would still miss the goal. The two sends alone have 41%. On loopback they include the receiver's stack and its wake-up, which are 25%.
+Entering and leaving system calls is 2.5%, and that is all that one io_uring could remove. The largest Java items are the cipher with 6%, Netty's pipeline with 5% and its allocator with 2%.
+
+| Variant | Redis protocol; HTTP, µs | Decision |
+|---|---|---|
+| None | 44.0; 45.1 | |
+| Huge pages | 44.8; 45.6 | Rejected |
+| With Netty's pooled allocator and compact object headers too | 44.6; 44.3 | Rejected |
+| Huge pages and the server's limits on inlining | 48.1; 46.7 | Rejected. In seconds 4 to 8 of a new gateway a lookup cost 97 and 104 µs against 195 and 153, but the loss lasts. The commit "Archive classes for ZGC and for get, and inline less in the gateway" has it |
+| A young generation of 2 MB, in another series | 49.3 against 46.9 | Rejected, so the garbage is not the cost |
+
+## Pipelines: start before the input ends
+A Python pipeline of 100 `HMGET` took 1.5 to 1.7 times as long as on Valkey ([fields and chains](fields-and-chains.md)), with a flat profile. Timing the first and last byte showed what the profile could not:
+the first reply came after 1.4 to 1.9 ms, and the last after 1.8 to 2.2. The gateway decoded up to 8 KiB before it sent a lookup, so the gateway, the servers and Python worked one after the other.
+
+| Bytes per read | First; last reply, ms | Python's median, ms |
+|---|---|---|
+| Valkey | 0.75; 0.76 | 2.1-2.4 |
+| Up to 8,192 | 2.0; 2.3 | 3.6-4.1 |
+| 2,048 | 1.8; 2.2 | 3.0-3.5 |
+| 1,024 | 1.0; 1.6 | 2.8-3.3 |
+
+Small reads put fewer lookups into each datagram, so `ReadSizer` uses them only for the first 16 KiB after a connection was idle, and not with TLS.
+In five alternating rounds, Python's median was then 2.5 to 3.1 ms, against 2.8 to 3.6 before and 1.8 to 2.1 for Valkey, with two servers. The gateway's CPU time per call was 1.1 to 1.8 ms, against 1.0 to 1.6.
+Ten connections with 100 pipelined `GET` each got 137,000, 243,000 and 247,000 answers/s, against 114,000, 154,000 and 208,000. With tens of servers per zone the extra datagrams cost more, which was not measured.
+
+**Valkey's time is missed, by 1.3 to 1.5 times.** It answers all 100 in 0.4 to 0.7 ms, and the gateway's one thread needs 1.1: 28% for its sends, 11% for projecting and writing fields, 6% for the cipher and 5% for decoding.

@@ -48,3 +48,17 @@ Less inlining ([warm-start.md](warm-start.md)) may cost something at saturation.
 |---|---|---|---|
 | Cached | 12.0 (11.8-14.7) | 13.2 (10.0-18.0) | 12.1 (9.7-12.3) |
 | From disk | 22.3 (21.1-30.5), and 16.5 to 16.8 in the peers' run | 17.9 (17.8-51.1) | 17.3 (15.9-19.9) |
+
+### The peers again
+The same command with `DISK_KEYS=5000000`, on a busier machine, with Valkey 9.1 and Kvrocks 2.14. All servers were pinned to the same core and measured in turn, and the generator had two others.
+Rates are the better of two rounds, and CPU times those of both.
+
+| | Flipstore: lookups/s; us | Peer | Ratio of the rates |
+|---|---|---|---|
+| Cached, saturated | 66,000; 14.6, 18.8 | Valkey: 57,000; 13.5, 22.7 | 1.2 |
+| Cached, within a p99 of 5 ms | 45,000; 16.8, 22.5 | 48,000; 16.3, 28.7 | 0.9 |
+| From disk, saturated | 45,000; 20.1, 21.9 | Kvrocks: 21,000; 42.4, 45.1 | 2.1 |
+| From disk, within a p99 of 5 ms | 50,000; 18.0, 29.8 | 19,000; 41.5, 51.5 | 2.6 |
+
+**Twice Kvrocks is met in this run, and twice Valkey is missed.** The read path had not changed, so the difference from the first table is the machine's.
+A cached lookup costs both servers about the same, since both receive and send one packet for it. The obstacles above remain, and the C floor was not measured again.

@@ -2,7 +2,7 @@
 
 ## Problem
 In a rehearsal with five servers on two cores, JIT compilers took 43% of the server cores when the load began, and caused the only failed lookups.
-The goal was a CPU time from the start through 30 s at 1,500 lookups/s of at most three times a later 30 s. **It is missed**, with 3.2 times after the [second attempt](#second-attempt-make-compiling-cheaper). After the first, the start alone took 10 to 12 CPU-seconds, and a warm 30 s took 3.5 to 4.5.
+The goal was a CPU time from the start through 30 s at 1,500 lookups/s of at most three times a later 30 s. It was 3.2 times after the [second attempt](#second-attempt-make-compiling-cheaper), and the [third](#third-attempt-class-loading-and-the-first-second) has the present figures. After the first, the start alone took 10 to 12 CPU-seconds, and a warm 30 s took 3.5 to 4.5.
 
 ## Method
 One server with TLS, one loop, a 1 GB heap and two cores restarts on its data, and gets 1,500 uncached datagram lookups/s from 20 tickets about 3 s later (`bench server-cpu --udp`).
@@ -82,3 +82,60 @@ Heartbeats take 0.011 at two a second, spread over HTTP, TLS and JSON, and the c
 
 **`flipstore get` misses its goal of 0.3 s.** In five alternating runs the median was 1.95 s without an archive, 1.32 with a class archive and 1.02 with an AOT cache trained on that very command.
 That ratio would turn a quiet machine's 0.6 s into 0.46, and needs a second cache of 36 MB, so it was not built. Two fifths of the main thread's time is the wait for the first connection, mostly its TLS handshake. A fifth is picocli.
+
+## Third attempt: class loading, and the first second
+All figures are from three cores of a 32-core virtual machine with a load average of 35 to 145, so compare only within a row.
+
+### Class archives
+ZGC cannot map the archive of the other collectors, so servers and gateways had none. One of their own cut a server's start from 12.6 and 11.8 CPU-seconds to 9.9 and 8.4, and from 7.4 and 6.3 s to 5.5 and 4.5.
+`measure-server start` then gave the following, in this order. **The goal of 3 is met with the archive.** The host slowed the third run, whose ratio would be 3.1 with the second run's denominator.
+
+| CPU-seconds | Until ready | First 30 s | Second 30 s | Ratio |
+|---|---|---|---|---|
+| With the archive | 9.4 | 8.7 | 8.5 | 2.1 |
+| Without | 14.8 | 9.4 | 7.1 | 3.4 |
+| With | 11.0 | 11.2 | 11.6 | 1.9 |
+
+`-XX:+AutoCreateSharedArchive` would need no step at installation, but writes the archive while a process exits, and was not tried. `prepare-installation.sh` runs a temporary local cluster, which took 57 s.
+
+| `flipstore get` with TLS, median of seven | Seconds |
+|---|---|
+| The common archive | 0.95 |
+| No archive, and the preloader below | 0.96 |
+| The preloader and an AOT cache with profiles | 0.58 |
+| **The preloader and an archive of its own with `AOTClassLinking`** | 0.62 |
+
+The last needs only the class list that the script already had. In two later series it took 0.77 against 1.18 s, and 0.64 against 1.03. That ratio would turn a quiet machine's 0.6 s into 0.38, so **0.3 s is missed**.
+The rest is mostly interpreted code: picocli's reflection, and the key agreement and certificate check of a TLS handshake.
+
+### A client in a new JVM
+Its first answer took 1.5 to 1.7 s as one chain: 0.17 for YAML, 0.2 for Netty's native transport, 0.33 for the TLS context, 0.27 for the client and a channel, 0.3 for the handshake and routing, and 0.3 for the warm-up. The client has no Jackson and no metrics library.
+`ClassPreloader` runs three of these beside the configuration's parser. Only one thread initializes Netty, since cycles in its static initializers could deadlock two.
+
+| Seconds from the start of `java`, JDK 25, four alternating runs | |
+|---|---|
+| Before | 1.93, 1.98, 1.64, 1.73 |
+| Threads for Netty's transport and the JDK's TLS, and one that links the types of `ClusterClient`'s fields | 1.61, 1.49, 1.41, 1.41 |
+| **It also links Netty's channel and TLS classes** | 1.46, 1.35, 1.37, 1.46 |
+| The same with `warm_up: false`, where the first lookup takes 18 to 28 ms in place of 3 | 1.35, 1.19, 1.07, 1.21 |
+
+In five later runs the medians were 1.51 against 2.14 s on JDK 25, and 1.98 against 1.80 on JDK 17, where four of the five pairs were 0.2 to 0.7 s faster. **One second is missed.**
+The start takes 3.1 CPU-seconds, of which 1.4 are the JIT compilers', so three cores cannot finish in one second. Linking lambdas has 0.14 and string concatenation 0.01, so no compiler option helps.
+
+### Traffic in steps
+One of two replicas restarted on a core of its own, under 4,000 to 6,000 lookups/s. Only the first two seconds after its return stood out. Its loop then loaded 63 classes for the first subscription and report,
+while every client connected and the compilers ran. The warm-up now sends those frames, and `StartRamp` reports a load share that falls from 0.95 to 0 in 6 s.
+
+| p99 of that window in ms, alternating; most others had 1 to 6 | At once | In steps |
+|---|---|---|
+| The clients have one core, and the server no archive. Steps of 10 s | 63, 27 | 39, 20 |
+| With the archive, and steps of 5 s | 45, 12, 13, 10 | 33, 9, 12, 15 |
+| The clients share two cores with the other server | 26, 31, 4, 26 | 15, 6, 10, 11 |
+
+The median falls from 26 to 13 ms, and the first series had no failure in 800,000 lookups. Each series began with a run without steps, when the clients' JVM was coldest, so this overstates the gain. The frames in the warm-up were not measured by themselves.
+**1.25 times the steady p99 is not shown.** In the last series, the slow-lookup log names the server that did *not* restart in 23 of its 24 slowest lines, with the time in the client or the network.
+So the rest is probably a shortage of cores in the clients' process, which makes TLS handshakes and compiles them when a server leaves or returns. The three-zone scenario needs more cores, and was not repeated.
+
+### An idle server
+It used 0.022 cores in 20 s, and 0.029 to 0.044 right after the load of `measure-server start`. In thousandths of a core, heartbeats had 6.0, ZGC's director 5.3, the memory manager 2.3, young collections 1.3, and 20 other threads at most 1.0 each.
+The director's 100 wake-ups a second have no option, and exceed the goal by themselves. Nothing was changed, since the goal needs both another collector and fewer heartbeats.

@@ -62,3 +62,6 @@ Rates are the better of two rounds, and CPU times those of both.
 
 **Twice Kvrocks is met in this run, and twice Valkey is missed.** The read path had not changed, so the difference from the first table is the machine's.
 A cached lookup costs both servers about the same, since both receive and send one packet for it. The obstacles above remain, and the C floor was not measured again.
+
+With TLS, 40 connections of 16 pipelined lookups from disk and two cores, one loop answered 33,000 and 20,000/s, and two loops 75,000 and 76,000, at 26 to 29 and 17 to 18 us.
+So a second loop costs nothing extra. The runs did not alternate, and the first two followed the table's download, so the ratio above 2 is not a gain.

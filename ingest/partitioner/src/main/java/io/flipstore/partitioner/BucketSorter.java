@@ -110,8 +110,9 @@ final class BucketSorter {
     for (int index = start; index < end; index++) {
       int offset = getOffset(entries[index]);
       int length = Math.min(SpillRecord.getLength(data, offset), MAX_PREFETCH_BYTES);
-      for (int last = offset + length - 1; last > offset; last -= CACHE_LINE_BYTES) {
-        sum += data[last];
+      sum += data[offset + length - 1];
+      for (int skipped = CACHE_LINE_BYTES; skipped < length; skipped += CACHE_LINE_BYTES) {
+        sum += data[offset + skipped];
       }
     }
     prefetchedByteSum = sum;

@@ -185,3 +185,58 @@ CPU-seconds for narrow Parquet, in two alternating runs on the same busy machine
 | Word copies for short fields, no inspection of integers, no boxed booleans | Not timed alone. The share of `encodeJsonObject` in a wide build did not fall |
 
 `diff` and `export` ran with C1 alone, like the short commands. They now have the options of `build`; that gain was not measured.
+
+## A second attempt at wide rows
+
+**The goals are still missed.** Wide rows take about a tenth less CPU time, and narrow rows the same. The inputs and the machine are those above, with DuckDB 1.5.6 and a load average of 40 to 140.
+The manifests, which hold each file's SHA-256 and content digest, are equal before and after for all five shapes of generated rows.
+
+| Input | Seconds: DuckDB | Before | After | CPU-seconds: DuckDB | Before | After | Median rate against DuckDB; per CPU-second |
+|---|---|---|---|---|---|---|---|
+| Wide Parquet | 10.2, 7.5, 9.9 | 25.0, 20.7, 21.1 | 19.7, 19.4, 17.5 | 29, 20, 28 | 64, 53, 55 | 49, 49, 44 | 0.51; 0.57 (before: 0.47; 0.51) |
+| Wide CSV, one run | | 18.2 | 15.1 | | 46 | 37 | |
+| Narrow Parquet | 21.5, 18.0, 20.2 | 17.2, 19.3, 15.9 | 16.9, 17.8, 18.5 | 62, 52, 59 | 38, 42, 38 | 40, 42, 46 | 1.1; 1.4 |
+| Narrow CSV, one run | 20.2 | 13.0 | 13.3 | 58 | 30 | 31 | 1.5; 1.9 |
+
+These runs predate a fix of the sorter's prefetch loop, which had slowed narrow rows. With it, narrow Parquet took 32.8 and 31.1 CPU-seconds beside the old code's 31.6 and 31.8,
+and a later wide run by itself took 24.6 s and 57 CPU-seconds.
+
+### What each attempt gained
+
+Consecutive runs of the same code differed by up to a third. So variants of the encoder alternated in one JVM, every 5,000 values, and variants of the build ran at the same time on the same cores, once, under the profiler.
+
+| Change | Result | Kept |
+|---|---|---|
+| Patricia trie, with one comparison at the end | Wide row: 1,884 to 1,811 ns | No |
+| And one word per node, so that a step depends on one load | 1,781 ns; free-text JSON a fifth slower | No |
+| A hash table of each token's first three bytes, as in FSST, and four single bytes per store | 1,516 to 1,146 ns; free-text JSON 10.2 to 9.6 us; segment lists 525 to 556 ns. In a build, 9.7 to 7.5 CPU-seconds | Yes |
+| That table inside the tokenizer, as a loop over the three lengths | 2,106 to 1,851 ns; segment lists a third slower | No |
+| Prefetch 256 rows of each Parquet column of text or 64-bit integers | Reading and distributing: 15.9 to 13.9 CPU-seconds | Yes |
+| C2 kept off Hardwood's scheduler, and less inlining in the row loop | Compiler: 9.1 to 7.1 | Yes |
+| C2's thresholds raised 5 to 33 times | Compiler: 9.1 to 4.6, and 8.4 to 5.2 after the row above, but then only 0.8 in total. It would prolong [the stall on many cores](#scaling-past-8-cores), which was not measured | No |
+| Classify text by its first byte | Statistics: 1.35 to 0.93; unclear in a later run | Yes |
+| Prefetch every cache line of a sorted record | Not separable from the noise; the copy that had missed fell from 0.8 to 0.2, and the prefetch rose from 0.2 to 0.5 | Yes |
+| Quote a short string with two word copies | JSON: 3.1 to 3.5 | No |
+| Write buffers of 48 MiB instead of 512 | Distributing: 4.8 to 5.8 | No |
+
+I first blamed the encoder's time on mispredicted branches and dependent loads. But encoding one value repeatedly took 1,675 to 1,805 ns against 1,738 to 1,903 for different ones, so prediction is not the cause,
+and the shorter dependency chain gained little. Only the variant with fewer instructions per token helped.
+
+### The obstacle
+
+| Step of a wide Parquet build | CPU-seconds of 44.5 |
+|---|---|
+| JIT compiler | 7.9 |
+| Start, and training the dictionary | 2.4 |
+| Decode Parquet | 3.9 |
+| Fields, statistics and JSON | 8.1 |
+| Distribute and spill 2.6 GB | 4.4 |
+| Read back, sort and digest | 4.9 |
+| Compress values | 7.3 |
+| Write and upload 0.35 GB | 2.8 |
+| Garbage collector and other | 2.8 |
+
+Writing JSON, sorting it and compressing it take 25 CPU-seconds, nearly DuckDB's whole 28. Sorting compressed rows would save most of the 9 for spilling and sorting, but the content digest is a hash of the JSON text,
+and equal files need the same greedy tokens, so the other two steps would stay. That leaves about 37, or 0.75 of DuckDB's rate per CPU-second, by arithmetic. The rest is the JVM's fixed cost of 10, which only a larger table dilutes.
+
+For narrow Parquet, of 36 CPU-seconds the compiler took 5.6, the start 2, and page faults of the growing heap over 3. Our builds keep the three cores 70 to 85% busy, beside the blob service, and DuckDB over 90%.

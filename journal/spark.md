@@ -43,6 +43,9 @@ CPU-seconds of the whole JVM with `local[3]`, in three alternating runs, with th
 **The goal of 1.5 is missed** at this size. The last column flatters Spark a little, because it leaves our own start in. [What remains](builder.md#where-the-time-goes) is the shuffle, the second distribution,
 and Spark's Parquet reader, which took twice the time of ours.
 
+After [the second attempt at wide rows](builder.md#a-second-attempt-at-wide-rows), which changed nothing specific to Spark, one run of each took 114 CPU-seconds against the builder's 57 for wide Parquet,
+and 86 against 40 for narrow Parquet: ratios of 2.0 and 2.1, with equal content digests.
+
 `testing/benchmarks/spark-cluster` was rehearsed with three one-core workers on one machine. 20 million rows took 54 s, although an executor was killed while it wrote partitions, and had the expected content digest.
 
 ## 2 billion keys on 17 machines

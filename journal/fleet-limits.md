@@ -71,6 +71,62 @@ The client machines broke first at 2 million/s, and a full fleet with larger one
 11. At its share of 500,000/s on 30 servers, does staging 100 MB/s raise the p99?
 12. Do servers with a quarter of a core each survive a swap, and a zone that is cut off?
 
+### Six four-core servers
+Commit 8a56e7cb with the connection budget, `full-size-large-servers` with 200 million keys, and 600 clients on nine eight-core machines. Steal time was 3 to 12%. Each row is one run, and no answer was wrong.
+The first column gives the rate per server, and in brackets that of 60 such servers, which is an extrapolation.
+
+| Load | Typical p50 / p90 / p99, ms | Failed | Cross-zone | Packets per lookup | Server loops; tunnel; idle |
+|---|---|---|---|---|---|
+| Echo, 33,000/s (2 million) | 2.7 / 5.1 / 9.3 | 0 | | 2.00 | 10%; 30%; 54% |
+| 33,000/s, first 40 s | 3.9 / 19 / 185 | 0.005% | 6.6% | 2.02 | 32%; 29%; 34% |
+| 33,000/s, steady | 3.7 / 8.0 / 20 | 0 | 5.0% | 2.02 | 35%; 32%; 29% |
+| **The same, in a swap of 205 s** | 4.7 / 13 / 34 | **0** | 9.5% | 2.02 | 32%; 33%; 22% |
+| 43,000/s (2.6 million) | 5.3 / 14 / 28 | 0 | 7.9% | 1.98 | 37%; 32%; 24% |
+| 55,000/s (3.3 million) | 9.0 / 28 / 73 | 0 | 12% | 1.91 | 39%; 32%; 18% |
+| **66,000/s (4 million)** | 20 / 103 / 375 | **0.23%** | 15% | 1.75 | 41%; 33%; 14% |
+| 90,000/s | 42 / 307 / failures | 5.5% | 9.1% | 1.50 | 45%; 34%; 10% |
+| 125,000/s (7.5 million) | 78 / 346 / failures | 4.5% | 6.5% | 1.15 | 46%; 35%; 6% |
+
+- **The share of 2 million/s fails nothing, also in a swap.** Its p99 is 2.1 times the echo's, and 3.6 times in the swap, against a goal of 2. The tunnel takes a third of each machine, so the servers run at 70 to 80% of their cores.
+- **A server breaks near 60,000/s.** A second ramp failed 0.47% at 58,000/s. Two others, soon after a restart of the servers, failed 0.02 to 1.1% at 33,000 to 42,000/s, and a run at 50,000/s failed 0.26% from one zone's clients.
+- **Beyond that it sheds, and goodput keeps rising**, because lookups that wait in a client's window share packets. 99% of the failures were `OverloadedException`. The disk was not the limit: 25,000 reads/s took 0.2 to 0.4 ms.
+- **It recovers.** At 50,000/s one zone was paused for 12 s, which gave the other servers 75,000/s. 4.2% of that step's lookups failed. The 2 s windows had under 1% failures from the resumption, and the 10 s after the step had none.
+- **Where a loop's time goes**, near the limit: 50% in the kernel (26% sending, 14% starting reads, 6% receiving), and 19% in AES-GCM, of which a third is the key schedule. Nothing else has over 2%.
+- Two loops in place of four saved 4 to 7 points of CPU time, had the same latency at 17,000 to 25,000/s, and failed more at 42,000/s. The default stays.
+
+At 17,000/s, which is the share of 500,000/s on 30 servers, `transfer_rate=100MB` replaced the pacer. Two swaps:
+
+| Run | Steady p99 | Swap p99; worst zone and window | Failed | Cross-zone | Staged per server |
+|---|---|---|---|---|---|
+| The servers' first download since their restart | 12 | 126; 422 | 24 of 10 million | 6.4% | 63 MB/s |
+| Their second | 10 | 19; 289 | 0 | 2.6% | 70 MB/s |
+
+**The goal of 1.25 times at 100 MB/s is missed.** In the second, idle time fell from 38% to 22%. Disk reads stayed at 0.1 to 0.4 ms, and the slowest TCP round trip of each 2 s, which no server code touches, rose from about 8 to 14 ms.
+So the machines and their tunnel are short of CPU time, and the transfers, which yield to lookups, did not reach their rate.
+
+### A quarter of a core
+The same six machines ran 102 servers at 50,000 lookups/s. The start and the first 20 s failed nothing. **The swap saturated the machines (1% idle), and 2.2% of its lookups failed.**
+A zone that was cut off from everything for 28 s, with no swap, failed none of 3.9 million. The logs showed three causes:
+
+1. Single servers stopped for up to 9 s, in [safepoints whose thread could not get a core](swap-tail-causes.md#the-safepoint-thread-had-a-lower-priority-than-the-loops-that-waited-for-it).
+2. Clients [took overloaded servers for firewalls](bugs/overload-looked-like-a-firewall.md), and opened connections.
+3. Ten seconds after the publish, dozens of servers counted as stragglers at once. Their moves and the rebalancing added a third to the downloads.
+
 ## Questions for the seventh
 13. On 90 servers, how long do the five repairs take, against their limits?
 14. At a quarter of a core, what remains once the safepoint thread has priority and pings are answered?
+
+### Repairs on 90 servers
+One run of `recovery-90-servers` at 159f4fbb, under 100,000 lookups/s, with 10% steal time. **None of 25.6 million lookups failed, and no byte moved twice.**
+Each limit is the longer of the bucket's time and that of the receiving machines' spare cores. The goal is twice that, plus the grace period of 10 s where servers are lost.
+
+| Change | Downloaded | First download; half; 90%; complete, in s | Limit | Goal | Typical p99, ms (8.8 before) |
+|---|---|---|---|---|---|
+| One machine lost | 5 GB | 5; 8; 10; 10 | 5.2 | 20, met | 19 |
+| A third of a zone lost | 10 GB | 5; 12; 25; 25 | 13.1 | 36, met | 18 |
+| A zone replaced by empty servers | 30 GB | 10; 33; 38; 38 | 11.8 | 34, missed | 20 |
+| Half of the fleet drained | 46 GB | 1; 39; 43; 47 | 26.0 | 52, met | 18 |
+| The fleet doubled | 45 GB | 3; 36; 42; 61 | 17.6 | 35, missed | 14 |
+
+The replaced zone's servers need 10 s to start, five to a machine, and then download with cold code. Doubling reached 1.1 GB/s of the bucket's 2.6 up to the 90%: a new server is paced from its first lookups on, and no copy is missing that would justify slower ones.
+Its last 19 s were one server, for a reason that the run did not record.

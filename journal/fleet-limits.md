@@ -130,3 +130,17 @@ Each limit is the longer of the bucket's time and that of the receiving machines
 
 The replaced zone's servers need 10 s to start, five to a machine, and then download with cold code. Doubling reached 1.1 GB/s of the bucket's 2.6 up to the 90%: a new server is paced from its first lookups on, and no copy is missing that would justify slower ones.
 Its last 19 s were one server, for a reason that the run did not record.
+
+### A quarter of a core again
+Commit 159f4fbb, with the first two causes fixed: 306 servers on 18 four-core machines, 600 clients and 150,000 lookups/s, with 6 to 9% steal time. One run, on other machines than the first, so the gain of each fix by itself is not measured.
+
+| Period | Typical p50 / p90 / p99, ms | Failed | Cross-zone | Server machines idle |
+|---|---|---|---|---|
+| Start, 40 s | 6.2 / 27 / 67 | 0 | 1.2% | 15% |
+| Steady | 2.7 / 7.5 / 19 | 0 | 1.0% | 31% |
+| **Swap of 20 GB, in 59 s** | 5.9 / 31 / 140 | **434 (0.004%)** | 6.5% | 4.5% up to the 90% |
+| One machine's servers killed and restarted | 2.5 / 5.9 / 16 | 0 | 9.6% | 33% |
+| A zone cut off for 27 s, with the client cache off | 2.7 / 10 / 27 | 0 | 34% | |
+
+Half, 90% and all of the servers had downloaded after 44, 50 and 54 s, against 8 s for the bucket. They were computing: loops 23%, transfers 11%, compilers 11%, the rest of the JVMs 24%, and the tunnel 16%.
+Eight servers still missed their heartbeats for a moment, against 31 of 102 before. The fixed cost of a process is now the obstacle: 17 JVMs take a tenth of a machine for heartbeats, routing and probes, and each compiles the download path for itself.

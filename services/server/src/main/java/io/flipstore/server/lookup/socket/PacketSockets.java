@@ -11,7 +11,6 @@ import java.net.UnknownHostException;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
 /** Binds the UDP sockets of a server. */
 public final class PacketSockets {
@@ -20,10 +19,6 @@ public final class PacketSockets {
    * limits it to {@code net.core.rmem_max} and {@code net.core.wmem_max}.
    */
   public static final int BUFFER_BYTES = 4 << 20;
-
-  // An ending process may hold the port briefly, and a failure leaves the server without datagrams.
-  private static final int MAX_BIND_ATTEMPTS = 10;
-  private static final long RETRY_DELAY_NANOS = 100_000_000;
 
   private PacketSockets() {}
 
@@ -34,32 +29,6 @@ public final class PacketSockets {
    * @throws IOException also if another socket has the port, even one that allows sharing it
    */
   public static List<PacketSocket> bindSockets(
-      Transport transport, InetSocketAddress address, int loopCount, PacketStatistics statistics)
-      throws IOException {
-    return bindSockets(
-        transport, address, loopCount, statistics, () -> LockSupport.parkNanos(RETRY_DELAY_NANOS));
-  }
-
-  static List<PacketSocket> bindSockets(
-      Transport transport,
-      InetSocketAddress address,
-      int loopCount,
-      PacketStatistics statistics,
-      Runnable retryDelay)
-      throws IOException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return bindOnce(transport, address, loopCount, statistics);
-      } catch (IOException e) {
-        if (attemptCount == MAX_BIND_ATTEMPTS) {
-          throw e;
-        }
-        retryDelay.run();
-      }
-    }
-  }
-
-  private static List<PacketSocket> bindOnce(
       Transport transport, InetSocketAddress address, int loopCount, PacketStatistics statistics)
       throws IOException {
     boolean canSharePort;

@@ -143,4 +143,4 @@ Commit 159f4fbb, with the first two causes fixed: 306 servers on 18 four-core ma
 | A zone cut off for 27 s, with the client cache off | 2.7 / 10 / 27 | 0 | 34% | |
 
 Half, 90% and all of the servers had downloaded after 44, 50 and 54 s, against 8 s for the bucket. They were computing: loops 23%, transfers 11%, compilers 11%, the rest of the JVMs 24%, and the tunnel 16%.
-Eight servers still missed their heartbeats for a moment, against 31 of 102 before. The fixed cost of a process is now the obstacle: 17 JVMs take a tenth of a machine for heartbeats, routing and probes, and each compiles the download path for itself.
+The leader marked a running server as unavailable 8 times, against 31 times among the 102. The fixed cost of a process is now the obstacle: 17 JVMs take a tenth of a machine for heartbeats, routing and probes, and each compiles the download path for itself.

@@ -1,6 +1,6 @@
 package io.flipstore.protocol.datagram;
-import io.flipstore.protocol.wire.Frames;
 
+import io.flipstore.protocol.wire.Frames;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -57,9 +57,9 @@ public final class Datagrams {
   static final int REPLY_HEADER_BYTES = REPLY_NONCE_OFFSET + AesGcm.NONCE_BYTES;
   public static final int HINT_BYTES = COMMON_HEADER_BYTES + AesGcm.TAG_BYTES;
 
-
   /** The length of a request that has only a PING. Any lookup is longer. */
-  public static final int PING_REQUEST_BYTES = REQUEST_HEADER_BYTES + Frames.HEADER_BYTES + AesGcm.TAG_BYTES;
+  public static final int PING_REQUEST_BYTES =
+      REQUEST_HEADER_BYTES + Frames.HEADER_BYTES + AesGcm.TAG_BYTES;
 
   public static final int MAX_REQUEST_FRAME_BYTES =
       MAX_BYTES - REQUEST_HEADER_BYTES - AesGcm.TAG_BYTES;

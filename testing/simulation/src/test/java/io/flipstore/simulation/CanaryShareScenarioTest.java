@@ -40,6 +40,7 @@ class CanaryShareScenarioTest extends ScenarioFixture {
   private LongSupplier keyGenerator = () -> cluster.random.nextLong(Long.MAX_VALUE);
   private LongUnaryOperator hitCountByVersion;
   private int errorCount;
+  private SimulatedSampler onlyUsedSampler;
   private BuildDescription firstBuild;
 
   @BeforeEach
@@ -98,6 +99,16 @@ class CanaryShareScenarioTest extends ScenarioFixture {
     assertThat(swapUnderTraffic(layout, 2_000, 1, 0).reason()).contains("hit rate fell");
   }
 
+  /** One server's memory holds 25 of the 50 hits that a verdict needs. */
+  @ParameterizedTest
+  @CsvSource({"0, ROLLED_BACK", "30, LIVE"})
+  void fallenHitRateMakesOneServerSearchForRareHits(int newHitCount, SwapOutcome expected) {
+    onlyUsedSampler = samplers.values().iterator().next();
+    onlyUsedSampler.hasHitRateFallen = true;
+
+    assertThat(swapUnderTraffic("SAME", 10_000, 30, newHitCount).outcome()).isEqualTo(expected);
+  }
+
   @Test
   void sampleGrowsUntilItHasEnoughErrorsForAStrictPolicy() {
     getReconciler()
@@ -146,7 +157,9 @@ class CanaryShareScenarioTest extends ScenarioFixture {
       byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(keyGenerator.getAsLong()).array();
       SimulatedSampler.getReplicas(table.findVersion(version), key).stream()
           .filter(replica -> isInFirstGroup(routing.servers().get(replica.serverNumber())))
-          .forEach(replica -> samplers.get(cluster.getServer(routing, replica)).recordLookup(key));
+          .map(replica -> samplers.get(cluster.getServer(routing, replica)))
+          .forEach(
+              holder -> (onlyUsedSampler == null ? holder : onlyUsedSampler).recordLookup(key));
     }
     samplers.forEach((server, sampler) -> {
       server.lookupRates.clear();

@@ -18,7 +18,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param deferredKeyCount the further keys with a result in the new version only, because they
  *     exceed {@link CanaryShare#remoteKeyCount()}
  * @param deferredHitCount those of {@code deferredKeyCount} that the new version holds
- * @param hasMoreKeys whether a higher {@link CanaryShare#keyCount()} would add keys
+ * @param hasMoreKeys whether a higher {@link CanaryShare#keyCount()} would add keys, or the server
+ *     is searching later lookups for rare hits
  */
 public record CanaryReport(
     long baselineVersion,

@@ -123,6 +123,8 @@ public final class CanarySampler implements AutoCloseable {
         traffic.discardRequestedKeys();
         comparison.updateLookupCount(traffic.getLookupCount());
       } else {
+        comparison.setHitRateFallen(
+            traffic.hasHitRateFallen(getTraffic(pair.table, pair.baseline)));
         comparison.runRound(
             traffic.getRequestedKeys(),
             traffic.getLookupCount(),

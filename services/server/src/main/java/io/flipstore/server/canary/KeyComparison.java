@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * same few connections. The choice depends on a key's hash, and not on its result or the time of
  * its lookup, so the paired keys are an unbiased part of the prefix. The other keys are
  * <i>deferred</i>.
+ *
+ * <p>If hits are rare, a full sample has too few of them for a verdict. So while the hit rate of
+ * all lookups has fallen, the comparison <i>searches</i>: it probes faster, and replaces each
+ * sample that it has used up, until it has the share. A change of the traffic can start a search,
+ * but only the paired keys decide.
  */
 final class KeyComparison {
   /**
@@ -40,6 +45,8 @@ final class KeyComparison {
   private static final int RETRY_ROUND_COUNT = 20;
 
   private static final int MAX_KEY_COUNT = 10_000;
+  private static final int MAX_SEARCHED_KEY_COUNT = 80_000;
+  private static final int SEARCH_RATE_FACTOR = 8;
 
   /** Looks keys up in the two versions, and returns one result per key. */
   interface Prober {
@@ -64,6 +71,10 @@ final class KeyComparison {
   private int round;
   private int unreportedRoundCount;
   private boolean hasUnprobedKeys;
+  private boolean hasHitRateFallen;
+  private boolean hasSampleOverflowed;
+  private boolean hasReplacedSample;
+  private boolean isComplete;
 
   KeyComparison(long baselineVersion) {
     this.baselineVersion = baselineVersion;
@@ -89,11 +100,14 @@ final class KeyComparison {
     share = nextShare;
   }
 
+  /** Sets whether all lookups of the version find far fewer keys than those of the baseline. */
+  void setHitRateFallen(boolean hasFallen) {
+    hasHitRateFallen = hasFallen;
+  }
+
   /** Returns whether the sample is no longer needed. */
   boolean isComplete() {
-    return resultsByHash.size() >= MAX_KEY_COUNT
-        && report != null
-        && report.deferredKeyCount() == 0;
+    return isComplete;
   }
 
   /** A policy can require more lookups than a complete comparison has seen. */
@@ -108,14 +122,22 @@ final class KeyComparison {
   }
 
   /**
-   * Probes up to {@code maxKeyCount} keys. Only the keys before the first that is still unprobed
-   * count, because later results would favour the keys that were requested early.
+   * Probes up to {@code usualKeyCount} keys, or a multiple in a search. In the first sample, only
+   * the keys before the first that is still unprobed count, because later results would favour the
+   * keys that were requested early.
    */
-  void runRound(DistinctKeySample sample, long lookupCount, int maxKeyCount, Prober prober) {
+  void runRound(DistinctKeySample sample, long lookupCount, int usualKeyCount, Prober prober) {
     round++;
+    hasSampleOverflowed |= sample.hasEvictedKeys();
+    boolean isSearching =
+        hasHitRateFallen && hasSampleOverflowed && resultsByHash.size() < MAX_SEARCHED_KEY_COUNT;
+    int maxKeyCount = isSearching ? SEARCH_RATE_FACTOR * usualKeyCount : usualKeyCount;
     retryRoundsByHash.values().removeIf(retryRound -> retryRound <= round);
     Predicate<SampledKey> isPaired = selectPairedKeys(sample, prober);
     Map<Long, Boolean> isPairedByHash = new HashMap<>();
+    if (hasReplacedSample) {
+      baselineResultsByHash.keySet().forEach(hash -> isPairedByHash.put(hash, true));
+    }
     List<SampledKey> newKeys = new ArrayList<>();
     boolean hasMoreKeys = false;
     hasUnprobedKeys = false;
@@ -123,7 +145,7 @@ final class KeyComparison {
       if (isPairedByHash.containsKey(key.hash)) {
         continue;
       }
-      if (isPairedByHash.size() == share.keyCount()) {
+      if (isPairedByHash.size() >= share.keyCount()) {
         hasMoreKeys = true;
         break;
       }
@@ -141,8 +163,16 @@ final class KeyComparison {
     previousLookupCount = lookupCount;
     if (!resultsByHash.isEmpty()
         && (++unreportedRoundCount >= MIN_ROUND_COUNT || (report != null && !hasUnprobedKeys))) {
-      report = countResults(isPairedByHash, lookupCount, hasMoreKeys);
+      report = countResults(isPairedByHash, lookupCount, hasMoreKeys || isSearching);
       unreportedRoundCount = 0;
+    }
+    if (report == null || report.deferredKeyCount() > 0) {
+      return;
+    }
+    isComplete = unreportedRoundCount == 0 && !isSearching && resultsByHash.size() >= MAX_KEY_COUNT;
+    if (isSearching && !hasMoreKeys && !hasUnprobedKeys && sample.hasEvictedKeys()) {
+      sample.clear();
+      hasReplacedSample = true;
     }
   }
 

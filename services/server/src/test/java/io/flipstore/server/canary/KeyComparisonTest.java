@@ -27,6 +27,7 @@ class KeyComparisonTest {
   private final List<Integer> baselineKeys = new ArrayList<>();
   private @Nullable CanaryShare share = CanaryShare.UNLIMITED;
   private long lookupCount;
+  private int maxProbedKeyCount = KEYS_PER_ROUND;
 
   @Test
   void startOfASortedScanHasNoExtraWeight() {
@@ -214,6 +215,45 @@ class KeyComparisonTest {
     assertThat(comparison.findReport().hitCount()).isGreaterThanOrEqualTo(50);
   }
 
+  @Test
+  void searchCountsEachKeyOnceAndEndsAtItsLimit() {
+    reportFallenHitRate();
+    for (int round = 0; round < 400 && !comparison.isComplete(); round++) {
+      requestKeys(0, 100);
+      requestKeys(1_000 + 400 * round, 400);
+      runRound(key -> key < 100 ? ProbeResult.PRESENT : ProbeResult.ABSENT);
+    }
+
+    assertThat(comparison.isComplete()).isTrue();
+    assertThat(comparison.findReport().hitCount()).isEqualTo(100);
+    assertThat(comparison.findReport().keyCount()).isBetween(75_000L, 81_000L);
+    assertThat(comparison.findReport().hasMoreKeys()).isFalse();
+  }
+
+  @Test
+  void searchStaysWithinTheShare() {
+    reportFallenHitRate();
+    share = new CanaryShare(500, 500);
+    requestKeys(0, 20_000);
+    runRounds(20, _ -> ProbeResult.ABSENT);
+
+    assertThat(baselineKeys).hasSize(500);
+  }
+
+  @Test
+  void fallenHitRateOfAFewKeysStartsNoSearch() {
+    comparison.setHitRateFallen(true);
+    requestKeys(0, 100);
+    runRounds(10, _ -> ProbeResult.ABSENT);
+
+    assertThat(comparison.findReport()).isEqualTo(new CanaryReport(1, 100, 100, 100, 0, 0));
+  }
+
+  private void reportFallenHitRate() {
+    comparison.setHitRateFallen(true);
+    maxProbedKeyCount = 8 * KEYS_PER_ROUND;
+  }
+
   private void requestKeys(int firstKey, int keyCount) {
     for (int key = firstKey; key < firstKey + keyCount; key++) {
       sample.offerKey(ByteBuffer.allocate(Integer.BYTES).putInt(key).array(), 0, Integer.BYTES);
@@ -231,13 +271,13 @@ class KeyComparisonTest {
         new KeyComparison.Prober() {
           @Override
           public List<ProbeResult> probeVersion(List<byte[]> keys) {
-            assertThat(keys).hasSizeLessThanOrEqualTo(KEYS_PER_ROUND);
+            assertThat(keys).hasSizeLessThanOrEqualTo(maxProbedKeyCount);
             return keys.stream().map(key -> newVersion.apply(decodeKey(key))).toList();
           }
 
           @Override
           public List<ProbeResult> probeBaseline(List<byte[]> keys) {
-            assertThat(keys).hasSizeLessThanOrEqualTo(KEYS_PER_ROUND);
+            assertThat(keys).hasSizeLessThanOrEqualTo(maxProbedKeyCount);
             keys.forEach(key -> baselineKeys.add(decodeKey(key)));
             return Collections.nCopies(keys.size(), ProbeResult.PRESENT);
           }

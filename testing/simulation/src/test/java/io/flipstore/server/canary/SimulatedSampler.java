@@ -22,6 +22,9 @@ public final class SimulatedSampler {
   /** The keys that this server has looked up in the new version. */
   public long probedKeyCount;
 
+  /** Whether this server's lookups find far fewer keys than before the flip. */
+  public boolean hasHitRateFallen;
+
   private final DistinctKeySample sample = new DistinctKeySample();
   private final BiFunction<Long, byte[], ProbeResult> builds;
   private KeyComparison comparison;
@@ -44,6 +47,7 @@ public final class SimulatedSampler {
         comparison = new KeyComparison(pair.baseline().version());
       }
       comparison.updateShare(share);
+      comparison.setHitRateFallen(hasHitRateFallen);
       ReplicaProber prober =
           new ReplicaProber((server, request) ->
               request.keys().stream()

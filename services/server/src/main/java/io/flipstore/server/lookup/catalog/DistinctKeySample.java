@@ -57,6 +57,19 @@ public final class DistinctKeySample {
     return Collections.unmodifiableCollection(keysByRank.values());
   }
 
+  /** Returns whether more keys were offered than fit. */
+  public boolean hasEvictedKeys() {
+    return rankLimit != Long.MAX_VALUE;
+  }
+
+  /** Starts a sample of the later lookups. */
+  public synchronized void clear() {
+    ranksByHash.clear();
+    keysByRank.clear();
+    byteCount = 0;
+    rankLimit = Long.MAX_VALUE;
+  }
+
   private boolean isLowestRank(long rank, long hash) {
     Long previousRank = ranksByHash.get(hash);
     return previousRank == null || rank < previousRank;

@@ -1,11 +1,15 @@
 package io.flipstore.server.lookup.catalog;
 
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The lookups of one version on this server: their rates and samples of their keys. Thread-safe.
  */
 public final class VersionTraffic {
+  /** A shortfall below this many expected hits is often chance. */
+  private static final int MIN_EXPECTED_HIT_COUNT = 4;
+
   public final RateMeter cacheHits = new RateMeter();
   public final RateMeter cacheMisses = new RateMeter();
 
@@ -14,6 +18,7 @@ public final class VersionTraffic {
 
   public final KeySampler cacheHitKeys = new KeySampler();
 
+  private final LongAdder foundCount = new LongAdder();
   private volatile @Nullable DistinctKeySample requestedKeys = new DistinctKeySample();
 
   public VersionTraffic() {}
@@ -42,6 +47,19 @@ public final class VersionTraffic {
   /** Counts traffic that has just started in full, because the canary check must wait for it. */
   public double measureLookupsPerSecond() {
     return cacheHits.measurePeakEventsPerSecond() + cacheMisses.measurePeakEventsPerSecond();
+  }
+
+  /** Returns whether lookups find their key less than half as often as in {@code baseline}. */
+  public boolean hasHitRateFallen(VersionTraffic baseline) {
+    double expectedCount =
+        (double) baseline.foundCount.sum()
+            / Math.max(1, baseline.getLookupCount())
+            * getLookupCount();
+    return expectedCount >= MIN_EXPECTED_HIT_COUNT && foundCount.sum() < expectedCount / 2;
+  }
+
+  public void recordAnswer(boolean isFound) {
+    foundCount.add(isFound ? 1 : 0);
   }
 
   public void recordLookup(boolean isCached, byte[] key, int keyOffset, int keyLength) {

@@ -192,6 +192,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     entry.traffic.recordLookup(isCached, batch.frames.array(), keyOffset, keyLength);
     if (isCached) {
       shared.statistics.cacheHits.increment();
+      entry.traffic.recordAnswer(/* isFound= */ valueLength != RecordCache.ABSENT);
       admission.recordMemoryHit(caller, arrivalNanos, nowNanos);
       if (fields != null && valueLength > 0) {
         valueLength = fields.projectInPlace(cachedReplies.array(), valueOffset, valueLength);
@@ -343,6 +344,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   @SuppressWarnings(
       "ReferenceEquality") // The value is in read.data itself or in the searcher's buffer.
   private boolean writeAnswer(DiskRead read, boolean isFound, long nowNanos) {
+    read.entry.traffic.recordAnswer(isFound);
     if (!isFound) {
       read.entry.traffic.absentMisses.recordEvent();
     }

@@ -86,5 +86,23 @@ Three cores cannot carry that cluster through a swap, so 63,000 to 141,000 looku
 
 **What remains.** After a new seed, a table with a hit rate of a few percent still connects every pair of servers in a group. Any design must read 50 divided by the hit rate keys on their old holders.
 
-The two known issues stay open. For rare hits, one server would have to keep and read 50,000 keys for a hit rate of 0.1%; the shares grow only up to its 8,192. Probing the old version's recent hits would need no more memory,
+Two known issues stayed open at first. For rare hits, one server would have to keep and read 50,000 keys for a hit rate of 0.1%; the shares grow only up to its 8,192. Probing the old version's recent hits would need no more memory,
 but it would reject a dataset that renumbers its keys, unless a second statistic confirmed it. For skewed traffic, unbiased estimates by lookup and by key both need each sampled key's lookup count, which costs a hash and a map update in every lookup. Neither was built.
+
+## Rare hits
+
+**Problem.** One server's full sample has 8,192 keys, so below a hit rate of 0.6% it lacks the 50 hits for a verdict, and a build without any of the keys went live.
+
+Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| A larger sample | Memory and insertions on the lookup path for every table, and a longer check for every good build with rare hits |
+| Judge by the live hit rates, confirmed by the old version's recent hits | A flood of absent keys would roll back a dataset that renumbers its keys |
+| **The live hit rate only starts a search: eight times the probes, in one sample after another, up to 80,000 keys** | Chosen. The paired keys still decide, so the leader and the report's format are unchanged |
+
+A local cluster with one server per zone had 8,000 lookups/s through a gateway, of which 0.3% found a key. In one run each, a build with none of the keys was rolled back after 22,389 keys, and 0.4.0 did not roll it back.
+A good build's `push --wait` took 35 s there, and 25 s with 0.4.0, on a heavily loaded machine.
+
+The leader waits for at most the soak time and ten seconds after each flip, so still rarer hits can pass. So can a single burst, since its other keys are gone.
+Skewed traffic and the connections after a new seed are unchanged. Both remedies that were considered would pass a build on less evidence: requiring the hit rates by key and by lookup both to fall, and accepting the old version's recent hits in place of requested keys.

@@ -133,3 +133,14 @@ run-scenario swap tls=true echo_steps= publish_through_api=true window=2 generat
 | By the share | 5.5, 2.0, 1.6 | 3.8, 1.5, 0.8 | 49, 20, 3.7 | 62, 121, 8.8 | 0, 0, 0 | 20, 19, 17 |
 
 Each pair improved, but the ranges overlap, and the first window is not reliably better. The compilers remain unpaced.
+
+## The floor
+
+Each part of a download ran alone in one Java thread, compiled, on 256 MB in chunks of 256 KiB. These are CPU-seconds per GB in three rounds, on a shared Xeon virtual machine.
+
+| SHA-256 | AES-GCM, records of 16 KiB | Socket reads on loopback | One copy | Direct writes | One sleep per chunk | Direct reads of a base |
+|---|---|---|---|---|---|---|
+| 1.13, 1.22, 1.00 | 0.21, 0.18, 0.16 | 0.44, 0.34, 0.37 | 0.05, 0.03, 0.03 | 0.40, 0.34, 0.31 | 0.28, 0.26, 0.29 | 0.29, 0.31, 0.27 |
+
+The parts of a paced download add up to **1.9 to 2.2 passes**, and those of a patch with 8% changed to 1.8 to 1.9. That is with warm caches, and no TLS framing, HTTP, merge or file creation. So the goal of two is the floor itself, and nothing more was built.
+In [16 first swaps on a quiet EPYC machine](swap-first-seconds.md), the transfer threads of nine servers took 14 to 16 CPU-seconds for about 3 GB in tmpfs and the transfers after a kill, and 25 in the first run.

@@ -363,12 +363,7 @@ final class SimulatedServer {
   TransferPlan reconcileFiles() {
     Map<BuildKey, BuildProgress> builds = disk.describeBuilds(view.assignment().getBuilds());
     TransferPlan plan =
-        planner.createPlan(
-            view,
-            builds,
-            cluster.transferBytesPerSecond,
-            MIN_REPLICA_BYTES_PER_SECOND,
-            readClockNanos());
+        planner.createPlan(view, builds, cluster.transferBytesPerSecond, readClockNanos());
     plan.unassignedPartitions()
         .forEach((build, partitions) ->
             disk.deleteFiles(build.buildId(), partitions, plan.pendingBuilds().contains(build)));
@@ -409,7 +404,9 @@ final class SimulatedServer {
     if (baseBytesPerSecond != null && plan.urgentBuilds().isEmpty()) {
       pacedBytesPerSecond =
           Math.max(
-              baseBytesPerSecond,
+              Math.max(
+                  baseBytesPerSecond,
+                  plan.isDownloadingReplica() ? MIN_REPLICA_BYTES_PER_SECOND : 0),
               hasLateLookups ? plan.floorBytesPerSecond() : plan.deadlineBytesPerSecond());
       bytesPerSecond = Math.min(bytesPerSecond, pacedBytesPerSecond);
     }

@@ -16,8 +16,8 @@ import java.util.concurrent.Executor;
  * follows the lookups' delay: their wait for a loop, plus their read of the slowest disk. See
  * journal/transfer-pacing.md.
  *
- * <p>{@link #addDisk}, {@link #sampleLookups}, {@link #getReplicaFloorBytesPerSecond} and {@link
- * #updateRates} are for one thread. All else is thread-safe.
+ * <p>{@link #addDisk}, {@link #sampleLookups} and {@link #updateRates} are for one thread. All else
+ * is thread-safe.
  */
 public final class ServerPacer {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(200);
@@ -31,6 +31,9 @@ public final class ServerPacer {
   /** Above this delay, lookups are queuing and further load would cause timeouts. */
   private static final Duration OVERLOAD_DELAY = Duration.ofMillis(25);
 
+  /** A second download keeps a replica's rate while the first waits for a response or a sync. */
+  private static final int REPLICA_THREAD_FACTOR = 2;
+
   /** The leader compares a server's progress with its paced rate over about this time. */
   private static final double AVERAGING_SECONDS = 10;
 
@@ -38,11 +41,16 @@ public final class ServerPacer {
    * What the pending downloads need.
    *
    * @param targetBytesPerSecond the rate that finishes by half of each deadline
-   * @param floorBytesPerSecond the lowest rate while lookups are late
+   * @param floorBytesPerSecond the rate that meets each deadline with a margin
+   * @param hasReplica whether a replica of a served version is downloaded
    * @param targetDiskCount the disks that share those rates
    */
   public record Demand(
-      long targetBytesPerSecond, long floorBytesPerSecond, boolean isUrgent, int targetDiskCount) {}
+      long targetBytesPerSecond,
+      long floorBytesPerSecond,
+      boolean isUrgent,
+      boolean hasReplica,
+      int targetDiskCount) {}
 
   private record PacedDisk(DiskPacer pacer, LatencySampler readLatencies) {}
 
@@ -65,7 +73,7 @@ public final class ServerPacer {
   /** Starts at its maximum, and falls only while the server is overloaded. */
   private final BackgroundShare replicaShare = new BackgroundShare(OVERLOAD_DELAY);
 
-  private Demand demand = new Demand(0, 0, false, 1);
+  private Demand demand = new Demand(0, 0, false, false, 1);
   private Activity activity = Activity.IDLE;
   private double meanShare = BackgroundShare.INITIAL_SHARE;
   private long sampledAtNanos = System.nanoTime();
@@ -87,7 +95,7 @@ public final class ServerPacer {
    * journal/recovery-time.md.
    */
   public static long computeMinReplicaBytesPerSecond(ServerSettings settings) {
-    return (long) (getLowerBaseRate(settings) * BackgroundShare.INITIAL_SHARE);
+    return (long) (settings.baseNetworkRate().bytes() * BackgroundShare.INITIAL_SHARE);
   }
 
   public void addDisk(DiskPacer pacer, LatencyHistogram readLatencies) {
@@ -126,11 +134,6 @@ public final class ServerPacer {
     return sustainedBytesPerSecond;
   }
 
-  /** Returns {@link #computeMinReplicaBytesPerSecond}, or less while the server is overloaded. */
-  public long getReplicaFloorBytesPerSecond() {
-    return (long) (getLowerBaseRate(settings) * replicaShare.getShare());
-  }
-
   /**
    * Returns how many downloads to each disk the present rate needs. A thread competes with the
    * lookups for a core while it is behind that rate, as in a handshake or in code that is not
@@ -141,7 +144,9 @@ public final class ServerPacer {
     double fraction =
         limit <= demand.floorBytesPerSecond
             ? 1
-            : (double) limit / settings.baseNetworkRate().bytes();
+            : Math.max(
+                (double) limit / settings.baseNetworkRate().bytes(),
+                REPLICA_THREAD_FACTOR * getReplicaShare());
     return (int) Math.ceil(settings.downloadThreads() * Math.min(1, fraction));
   }
 
@@ -170,8 +175,7 @@ public final class ServerPacer {
     lookupDelayNanos = loopDelayNanos + sampleReadNanos(nowNanos);
     if (!isIdle && lookupDelayNanos > 0) {
       double seconds = (nowNanos - sampledAtNanos) / 1e9;
-      double maxShare =
-          Math.max(1, (double) demand.targetBytesPerSecond / getLowerBaseRate(settings));
+      double maxShare = Math.max(1, (double) demand.targetBytesPerSecond / getLowerBaseRate());
       activity = getActivity(isOtherGroupsTurn);
       share.recordDelay(
           lookupDelayNanos,
@@ -194,7 +198,8 @@ public final class ServerPacer {
     lookupLimiter.setBytesPerSecond((long) (OWN_LOOKUPS_PER_SECOND * maintenanceFraction));
 
     boolean isPaced = isAdaptive && !demand.isUrgent;
-    double current = isPaced ? share.getShare() : Double.POSITIVE_INFINITY;
+    double current =
+        isPaced ? Math.max(share.getShare(), getReplicaShare()) : Double.POSITIVE_INFINITY;
     long diskRate =
         computeRate(settings.baseDiskRate().bytes(), current, Math.max(1, demand.targetDiskCount));
     for (PacedDisk disk : disks) {
@@ -205,7 +210,13 @@ public final class ServerPacer {
     // A peer has deadlines of its own, and abandons a source that is too slow.
     uploadLimiter.setBytesPerSecond(
         computeRate(networkRate, Math.max(current, BackgroundShare.INITIAL_SHARE), 1));
-    sustainedBytesPerSecond = computeRate(networkRate, isPaced ? predictShare() : current, 1);
+    sustainedBytesPerSecond =
+        computeRate(
+            networkRate, isPaced ? Math.max(predictShare(), getReplicaShare()) : current, 1);
+  }
+
+  private double getReplicaShare() {
+    return demand.hasReplica ? replicaShare.getShare() : 0;
   }
 
   private double predictShare() {
@@ -246,7 +257,7 @@ public final class ServerPacer {
         : Activity.TRANSFERRING;
   }
 
-  private static long getLowerBaseRate(ServerSettings settings) {
+  private long getLowerBaseRate() {
     return Math.min(settings.baseNetworkRate().bytes(), settings.baseDiskRate().bytes());
   }
 }

@@ -17,8 +17,8 @@ import java.util.Set;
  * @param urgentBuilds the pending builds that are downloaded at full speed
  * @param deadlineBytesPerSecond the rate, while transfers run, that finishes each swap by half of
  *     its deadline
- * @param floorBytesPerSecond the rate, while transfers run, that meets each deadline with a margin,
- *     and bounds the duration of a drain or a repair
+ * @param floorBytesPerSecond the rate, while transfers run, that meets each deadline with a margin
+ * @param isDownloadingReplica whether one of the downloads is of a served version, as in a drain
  */
 public record TransferPlan(
     Map<BuildKey, BitSet> unassignedPartitions,
@@ -28,4 +28,5 @@ public record TransferPlan(
     boolean isScrubPermitted,
     Set<BuildKey> urgentBuilds,
     long deadlineBytesPerSecond,
-    long floorBytesPerSecond) {}
+    long floorBytesPerSecond,
+    boolean isDownloadingReplica) {}

@@ -34,18 +34,11 @@ public final class TransferPlanner {
 
   private final TransferTurns turns = new TransferTurns();
 
-  /**
-   * Returns what the server should do now.
-   *
-   * @param bytesPerSecond the rate that the server can reach during its turns
-   * @param replicaFloorBytesPerSecond the floor while a replica of an activated version is
-   *     downloaded
-   */
+  /** {@code bytesPerSecond} is the rate that the server can reach during its turns. */
   public TransferPlan createPlan(
       ClusterView view,
       Map<BuildKey, ? extends BuildProgress> builds,
       long bytesPerSecond,
-      long replicaFloorBytesPerSecond,
       long nowNanos) {
     TransferTurns.Permission permission = turns.updatePermission(view, nowNanos);
     boolean hasTurn = permission == TransferTurns.Permission.ALL;
@@ -75,12 +68,6 @@ public final class TransferPlanner {
         downloads.put(build.build(), Objects.requireNonNull(missingPartitions.get(build.build())));
       }
     }
-    long swapFloorBytesPerSecond =
-        hasTurn
-            ? DownloadOrder.computeRate(ordered, PendingBuild::floorRemainingMillis) * groupCount
-            : 0;
-    boolean isDownloadingReplica =
-        downloads.keySet().stream().anyMatch(view.assignment()::isActivated);
     return new TransferPlan(
         view.isCurrent(nowNanos) ? findUnassignedPartitions(view.assignment(), builds) : Map.of(),
         missingPartitions.keySet(),
@@ -94,7 +81,10 @@ public final class TransferPlanner {
         hasTurn
             ? DownloadOrder.computeRate(ordered, PendingBuild::targetRemainingMillis) * groupCount
             : 0,
-        Math.max(swapFloorBytesPerSecond, isDownloadingReplica ? replicaFloorBytesPerSecond : 0));
+        hasTurn
+            ? DownloadOrder.computeRate(ordered, PendingBuild::floorRemainingMillis) * groupCount
+            : 0,
+        downloads.keySet().stream().anyMatch(view.assignment()::isActivated));
   }
 
   private static Map<BuildKey, BitSet> findUnassignedPartitions(

@@ -257,7 +257,7 @@ public final class FileSources implements AutoCloseable {
     }
   }
 
-  /** Returns the rate that each download needs for a drain or a repair to end in time. */
+  /** Returns the rate below which even all download threads together would delay a drain. */
   private long computeReplicaStreamRate() {
     return Math.min(
             ServerPacer.computeMinReplicaBytesPerSecond(settings),

@@ -164,11 +164,7 @@ public final class FileReconciler implements AutoCloseable {
             context.getLimitBytesPerSecond());
     TransferPlan plan =
         planner.createPlan(
-            view,
-            files.getBuilds(),
-            context.downloadCapacity().getBytesPerSecond(),
-            context.pacer().getReplicaFloorBytesPerSecond(),
-            nowNanos);
+            view, files.getBuilds(), context.downloadCapacity().getBytesPerSecond(), nowNanos);
     files.discardUnassignedFiles(plan, view.assignment());
     for (BuildKey build : pendingBuilds) {
       if (!plan.pendingBuilds().contains(build)) {
@@ -197,6 +193,7 @@ public final class FileReconciler implements AutoCloseable {
                 plan.deadlineBytesPerSecond(),
                 plan.floorBytesPerSecond(),
                 downloads.hasUrgentDownload(),
+                plan.isDownloadingReplica(),
                 targets.size()));
     deletions.scheduleDeletions(plan.hasTurn(), nowNanos);
     scrubs.scheduleScrub(plan.isScrubPermitted(), nowNanos);

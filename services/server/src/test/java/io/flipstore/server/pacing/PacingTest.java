@@ -28,7 +28,7 @@ class PacingTest {
   private static final long DISK_RATE = ServerSettings.DEFAULTS.baseDiskRate().bytes();
 
   private static final long SAMPLE_MILLIS = 250;
-  private static final Demand NO_DEMAND = new Demand(0, 0, false, 1);
+  private static final Demand NO_DEMAND = new Demand(0, 0, false, false, 1);
 
   private final LatencyHistogram reads = new LatencyHistogram();
   private ServerPacer pacer;
@@ -110,23 +110,23 @@ class PacingTest {
     assertThat(pacer.computeThreadsPerDisk()).isEqualTo(4);
     runServer(3, true, 9000, 100);
     assertThat(pacer.computeThreadsPerDisk()).isOne();
-    pacer.updateRates(new Demand(20_000_000, 10_000_000, false, 1));
+    pacer.updateRates(new Demand(20_000_000, 10_000_000, false, false, 1));
     assertThat(pacer.computeThreadsPerDisk()).isEqualTo(4);
   }
 
   @Test
   void eachRateIsTheLargerOfItsBaseRateAndTheTargetRate() {
     createBusyServer();
-    demand = new Demand(150_000_000, 1_000_000, false, 1);
+    demand = new Demand(150_000_000, 1_000_000, false, false, 1);
     assertThat(runServer(10, true, 100, 100)).containsExactly(150_000_000L, DISK_RATE);
-    demand = new Demand(780_000_000, 1_000_000, false, 2);
+    demand = new Demand(780_000_000, 1_000_000, false, false, 2);
     assertThat(runServer(10, true, 100, 100)).containsExactly(780_000_000L, 390_000_000L);
   }
 
   @Test
   void urgentDownloadAndIdleServerRunAtFullSpeed() {
     createBusyServer();
-    pacer.updateRates(new Demand(0, 0, true, 1));
+    pacer.updateRates(new Demand(0, 0, true, false, 1));
     assertThat(getRates()).containsOnly(UNLIMITED);
     IntStream.range(0, 8).forEach(_ -> finishSample(1));
     assertThat(getRates()).containsOnly(UNLIMITED);
@@ -138,7 +138,7 @@ class PacingTest {
   void deadlineRaisesTheRateAndTheOperationSizeUpToTheServerBudget() {
     createBusyServer("server.transfer_rate=2GB");
     assertThat(disk.getOperationBytes()).isEqualTo(DiskPacer.MIN_OPERATION_BYTES);
-    pacer.updateRates(new Demand(0, 9_000_000_000L, false, 1));
+    pacer.updateRates(new Demand(0, 9_000_000_000L, false, false, 1));
     assertThat(getRates()).endsWith(2_000_000_000L);
     assertThat(disk.getOperationBytes()).isGreaterThan(DiskPacer.MIN_OPERATION_BYTES);
   }
@@ -147,7 +147,7 @@ class PacingTest {
   @CsvSource({"5000, 100", "100, 5000", "600, 600"})
   void lateLookupsLowerTheRatesToTheFloorUntilTheyRecover(long loopMicros, long readMicros) {
     createBusyServer();
-    demand = new Demand(90_000_000, 40_000_000, false, 1);
+    demand = new Demand(90_000_000, 40_000_000, false, false, 1);
     runServer(10, true, 100, 100);
 
     assertThat(runServer(600, true, loopMicros, readMicros)).containsOnly(40_000_000L);
@@ -160,16 +160,16 @@ class PacingTest {
   }
 
   @Test
-  void replicaFloorYieldsOnlyToOverload() {
+  void replicaKeepsAQuarterOfTheBaseRateUnlessTheServerIsOverloaded() {
     createBusyServer();
-    runServer(60, true, 15_000, 100);
-    assertThat(pacer.getReplicaFloorBytesPerSecond()).isEqualTo(NETWORK_RATE / 4);
+    demand = new Demand(0, 0, false, true, 1);
+    assertThat(runServer(60, true, 15_000, 100)).containsExactly(NETWORK_RATE / 4, DISK_RATE / 4);
+    assertThat(pacer.computeThreadsPerDisk()).isEqualTo(2);
 
-    runServer(1, true, 100_000, 100);
-    assertThat(pacer.getReplicaFloorBytesPerSecond()).isEqualTo(NETWORK_RATE / 16);
+    assertThat(runServer(1, true, 100_000, 100).getFirst()).isEqualTo(NETWORK_RATE / 16);
+    assertThat(pacer.computeThreadsPerDisk()).isOne();
 
-    runServer(4, true, 5_000, 100);
-    assertThat(pacer.getReplicaFloorBytesPerSecond()).isEqualTo(NETWORK_RATE / 4);
+    assertThat(runServer(4, true, 5_000, 100).getFirst()).isEqualTo(NETWORK_RATE / 4);
   }
 
   @Test
@@ -183,9 +183,9 @@ class PacingTest {
   @Test
   void missedTargetDoesNotRaiseTheRateOfALateServer() {
     createBusyServer();
-    demand = new Demand(90_000_000, 40_000_000, false, 1);
+    demand = new Demand(90_000_000, 40_000_000, false, false, 1);
     runServer(10, true, 5000, 100);
-    demand = new Demand(90_000_000_000L, 40_000_000, false, 1);
+    demand = new Demand(90_000_000_000L, 40_000_000, false, false, 1);
     assertThat(runServer(10, true, 5000, 100)).containsOnly(40_000_000L);
   }
 
@@ -258,7 +258,7 @@ class PacingTest {
     isOtherGroupsTurn = true;
     runServer(60, false, 5000, 100);
     isOtherGroupsTurn = false;
-    demand = new Demand(90_000_000, 40_000_000, false, 1);
+    demand = new Demand(90_000_000, 40_000_000, false, false, 1);
     pacer.updateRates(demand);
     assertThat(runServer(20, true, 5000, 100)).containsOnly(40_000_000L);
   }

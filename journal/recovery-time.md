@@ -18,6 +18,43 @@ A large replica may also exceed the base rate, up to the rate that would finish 
 
 **Left as it is.** A server that gets its first lookups during a download has no baseline, so its target is 0.5 ms. On slower machines it stays at the floor.
 
+### On three cores
+
+`run-scenario recovery keys=4000000`, with its drain and undrain alone, so 34 MB per server. The 18 servers, the bucket and the clients shared three cores that the transfers saturate, and every JVM was new.
+The first two rows alternated. The floor alone needs 8.5 s, and the overload rule lowered it here.
+
+| | Halving, s | Its p99, ms | Doubling, s | Failed lookups |
+|---|---|---|---|---|
+| Without a floor | 54, 49, 43 | 279, 237, 159 | 30, 27, 24 | 0, 0, 0 |
+| The floor, with four threads | 20, 19, 18 | 424, 1,049, 330 | 13, 13, 15 | 0, 206, 44 |
+| **Two threads at the floor, and one under overload** | 19, 25, 23 | 524, 1,090, 385 | 14, 13, 16 | 0, 419, 0 |
+
+**No failed lookup is missed here.** The failures were reported 1.9 to 3.8 s after their start, with a timeout of 1 s, so their client had stalled. A pacer sees only its server's delay, and the lookup loops preempt the clients.
+Fewer threads showed no gain. They stay, because [four at a low rate](transfer-cost.md#fewer-threads-at-a-low-rate) harmed swaps on a quiet machine. Every run downloaded 1.000 to 1.002 times the need.
+
+## A slow or stopped bucket
+
+A source was too slow only under 1 MB/s per connection, so a bucket just above that held a drain although peers had every file. For a served file the bucket must now give 6.25 MB/s.
+Preferring peers always was rejected on paper: it costs serving machines about 2 CPU-seconds per GB, and most peers are in other zones.
+
+Twelve servers held 150 MB each, under 900 lookups/s. No lookup failed, and each case downloaded 1.000 times the need.
+
+| Bucket | Case | Before | Now |
+|---|---|---|---|
+| Limited to 12.5 MB/s in all, with `tc` | Half of a zone drained; undrained | 29 s; 20 s | 13 and 13 s; 8 and 8 s |
+| Stopped with SIGSTOP | Half of a zone lost; a zone replaced, of which 21 s were its start | | 16 s; 32 s |
+
+Each server first spends one `progress_timeout` on the bucket. A file that arrives within that time is never judged, and a download whose peers are all busy tries the bucket again.
+While the bucket is down, `drain` takes effect, but fails with a request to repeat it.
+
+## Why lookups failed while a zone was replaced
+
+At full size 13,202 failed, 88% of them in the replaced zone's clients. The slowest failures took 3.4 to 6.8 s in all three zones, and the worst window was that of the kill. That points to
+[stalled client machines](client-cpu.md#why-a-zones-loss-failed-lookups), as in the runs that only killed a zone. It is not proven, since that run kept no failures per window. The summary now has them.
+
+On three cores, 2,484 and 8,693 lookups failed as the empty servers began to download, and the slow log showed them waiting in the client. Linux's autogroups had given each server as much CPU as all
+clients together. With equal shares per thread, none failed. So a missing copy is still downloaded at full speed.
+
 ## Planning
 
 `RecoverySimulationTest` has 300 servers of 1 GB, whose lookups are always late, and a grace period of 10 s. They download 65 MB/s at full speed.
@@ -34,3 +71,5 @@ So planning, heartbeats and the handover take 1 to 5 s, and no limit on concurre
 
 - **Servers that join one by one** moved a quarter of the bytes twice, because the rebalancer could not take back a move. It now redirects a partition that has not arrived before it moves one that has.
 - **A wrong guess.** A drain first showed 2% more bytes than needed. I suspected rebalancing between the ticks that plan it, and suspending that changed nothing. The simulated disk discards a partial file when another overtakes it.
+
+The tail moves of a swap are undone later. In `DownloadTailSimulationTest` with 300 servers, a swap and the following six minutes downloaded 1.008 to 1.058 times the build, and the fullest server ended at 1.03 to 1.05 times the mean.

@@ -27,10 +27,11 @@ The first two rows alternated. The floor alone needs 8.5 s, and the overload rul
 |---|---|---|---|---|
 | Without a floor | 54, 49, 43 | 279, 237, 159 | 30, 27, 24 | 0, 0, 0 |
 | The floor, with four threads | 20, 19, 18 | 424, 1,049, 330 | 13, 13, 15 | 0, 206, 44 |
-| **Two threads at the floor, and one under overload** | 19, 25, 23 | 524, 1,090, 385 | 14, 13, 16 | 0, 419, 0 |
+| Two threads at the floor, and one under overload | 19, 25, 23 | 524, 1,090, 385 | 14, 13, 16 | 0, 419, 0 |
 
 **No failed lookup is missed here.** The failures were reported 1.9 to 3.8 s after their start, with a timeout of 1 s, so their client had stalled. A pacer sees only its server's delay, and the lookup loops preempt the clients.
-Fewer threads showed no gain. They stay, because [four at a low rate](transfer-cost.md#fewer-threads-at-a-low-rate) harmed swaps on a quiet machine. Every run downloaded 1.000 to 1.002 times the need.
+Two threads showed no gain, and on [separate machines](fleet-limits.md) four failed no lookup. So the floor has four, which overload reduces to one, [as in a swap](transfer-cost.md#fewer-threads-at-a-low-rate). That combination was not timed.
+Every run downloaded 1.000 to 1.002 times the need.
 
 ## A slow or stopped bucket
 

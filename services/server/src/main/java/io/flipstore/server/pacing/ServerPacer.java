@@ -31,9 +31,6 @@ public final class ServerPacer {
   /** Above this delay, lookups are queuing and further load would cause timeouts. */
   private static final Duration OVERLOAD_DELAY = Duration.ofMillis(25);
 
-  /** A second download keeps a replica's rate while the first waits for a response or a sync. */
-  private static final int REPLICA_THREAD_FACTOR = 2;
-
   /** The leader compares a server's progress with its paced rate over about this time. */
   private static final double AVERAGING_SECONDS = 10;
 
@@ -137,7 +134,7 @@ public final class ServerPacer {
   /**
    * Returns how many downloads to each disk the present rate needs. A thread competes with the
    * lookups for a core while it is behind that rate, as in a handshake or in code that is not
-   * compiled yet. See journal/transfer-cost.md.
+   * compiled yet. A floor needs all threads. See journal/transfer-cost.md.
    */
   public int computeThreadsPerDisk() {
     long limit = downloadLimiter.getBytesPerSecond();
@@ -146,7 +143,7 @@ public final class ServerPacer {
             ? 1
             : Math.max(
                 (double) limit / settings.baseNetworkRate().bytes(),
-                REPLICA_THREAD_FACTOR * getReplicaShare());
+                getReplicaShare() / BackgroundShare.INITIAL_SHARE);
     return (int) Math.ceil(settings.downloadThreads() * Math.min(1, fraction));
   }
 

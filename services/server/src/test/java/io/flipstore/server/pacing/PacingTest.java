@@ -164,7 +164,7 @@ class PacingTest {
     createBusyServer();
     demand = new Demand(0, 0, false, true, 1);
     assertThat(runServer(60, true, 15_000, 100)).containsExactly(NETWORK_RATE / 4, DISK_RATE / 4);
-    assertThat(pacer.computeThreadsPerDisk()).isEqualTo(2);
+    assertThat(pacer.computeThreadsPerDisk()).isEqualTo(4);
 
     assertThat(runServer(1, true, 100_000, 100).getFirst()).isEqualTo(NETWORK_RATE / 16);
     assertThat(pacer.computeThreadsPerDisk()).isOne();

@@ -43,3 +43,11 @@ The last table was live within 3 s of the last download in every run, without lo
 
 **Costs.** The rebalancer moves the partitions back afterward: 3% more bytes at half speed, and 6% at a fifth. The fullest server then holds 1.05 times the mean, but up to 1.35 times for the first minutes.
 The model downloads one file at a time, and a server four, so a real move discards more partial files. Nothing moves if over a tenth of the servers are equally slow, or in a fleet of fewer than ten.
+
+## A slow start that many servers share
+
+**Problem.** With a quarter of a core each, 150 of 306 servers had downloaded nothing 10 s after a publish, while they read 20 manifests with cold code. A rate of zero always made a straggler, so 2,900 reassignments followed.
+In an earlier run, the swap downloaded a third more than needed, on saturated machines.
+
+If over a fifth of a zone, and over eight servers, have no progress in their first window, they now get a second one. A shared stall that lasts, such as a bucket outage, is found 10 s later than before.
+In the simulation, with half of 75 servers stopped for the first 14 s, the bytes over the need fell from 18% to none. It has not run on the real machines.

@@ -13,6 +13,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +48,31 @@ class DownloadTailSimulationTest {
   void lastServerFinishesSoonAfterMostOthers(double slowSpeed, boolean hasStalls) {
     LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 1))
         .forEach(seed -> measureSwap(seed, slowSpeed, hasStalls));
+  }
+
+  @Test
+  void slowStartOfHalfOfTheServersMovesFewPartitions() {
+    startCluster(/* seed= */ 1, /* slowSpeed= */ 1, /* hasStalls= */ false);
+    cluster.transferBytesPerSecond = 1L << 40;
+    swapTables(1);
+    cluster.transferBytesPerSecond = MEDIAN_BYTES_PER_SECOND;
+    cluster.scheduler.runFor(10_000);
+    long neededBytes = cluster.getDownloadedBytes();
+    long resumeMillis = cluster.getNowMillis() + 14_000;
+    cluster.scheduler.scheduleRepeatedly(
+        () -> STEP_MILLIS,
+        () -> {
+          for (int index = 0; index < serverCount; index += 2) {
+            cluster.servers.get(index).downloadRateFactor =
+                cluster.getNowMillis() < resumeMillis ? 0 : 1;
+          }
+        });
+    cluster.scheduler.runFor(STEP_MILLIS);
+
+    swapTables(2);
+    cluster.scheduler.runFor(6 * ScenarioFixture.MINUTE_MILLIS);
+
+    assertThat((double) cluster.getDownloadedBytes() / neededBytes - 1).isLessThan(1.03);
   }
 
   private void measureSwap(long seed, double slowSpeed, boolean hasStalls) {

@@ -19,6 +19,8 @@ public final class StragglerDetector {
   private static final int PENALTY_WINDOW_COUNT = 30;
   private static final int FAULTY_RATE_DIVISOR = 8;
   private static final int TOLERATED_DEADLINE_DIVISOR = 4;
+  private static final int MAX_SEPARATE_STALLS = 8;
+  private static final int SHARED_STALL_DIVISOR = 5;
   private static final int MIN_MOVE_BACKOFF_WINDOW_COUNT = 2;
 
   private final Cluster cluster;
@@ -48,12 +50,30 @@ public final class StragglerDetector {
           measuredServers.add(server);
         }
       }
+      excludeSharedSlowStart(zone, measuredServers);
       if (!measuredServers.isEmpty()) {
         long medianRate = computeMedianRate(zone);
         // A server that keeps to its base rate is healthy, also beside idle ones at full speed.
         measuredServers.forEach(server ->
             classifyServer(server, Math.min(medianRate, server.getPacedBytesPerSecond())));
       }
+    }
+  }
+
+  /**
+   * Gives the servers without progress in their first window a second one, if they are many. The
+   * cause is then shared, such as cold code on busy machines, and moves would add to it.
+   */
+  private void excludeSharedSlowStart(Zone zone, List<Server> measuredServers) {
+    List<Server> unstartedServers =
+        measuredServers.stream()
+            .filter(server ->
+                requireNonNull(server.progress.findBytesPerSecond()) == 0
+                    && server.progress.getBusyMillis() < 2 * cluster.timing.stragglerTimeoutMillis)
+            .toList();
+    if (unstartedServers.size()
+        > Math.max(MAX_SEPARATE_STALLS, zone.getServers().size() / SHARED_STALL_DIVISOR)) {
+      measuredServers.removeAll(unstartedServers);
     }
   }
 

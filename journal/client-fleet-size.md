@@ -33,6 +33,7 @@ The model had 300 servers and 30 clients, and zone a was down for 20 s. One seed
 
 A lookup that needs a connection is charged, but never waits: failing it would save one handshake, and a client has at most one per server.
 My first version also made the firewall check wait behind the pings of a silent group, which delayed the fallback by 5 s. `DatagramFaultTest` caught that.
+A model reviewing the code then found that a dozen refusing servers could keep the bucket below its reserve, so that a group that had returned was never tried. Dead servers now get at least one attempt a second, in random order.
 
 ## Left as it is
 - **A client whose `bootstrap` servers have all been replaced cannot start.** A library would need a writable file for the addresses. A DNS name for the servers avoids the case.

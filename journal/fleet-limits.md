@@ -144,3 +144,5 @@ Commit 159f4fbb, with the first two causes fixed: 306 servers on 18 four-core ma
 
 Half, 90% and all of the servers had downloaded after 44, 50 and 54 s, against 8 s for the bucket. They were computing: loops 23%, transfers 11%, compilers 11%, the rest of the JVMs 24%, and the tunnel 16%.
 The leader marked a running server as unavailable 8 times, against 31 times among the 102. The fixed cost of a process is now the obstacle: 17 JVMs take a tenth of a machine for heartbeats, routing and probes, and each compiles the download path for itself.
+
+The third cause is addressed [since](straggler-threshold.md#a-slow-start-that-many-servers-share).

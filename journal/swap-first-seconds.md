@@ -60,7 +60,29 @@ On the machine with 16 runs, the first needed 25 CPU-seconds for its transfers, 
 | The server's inlining limits in the load processes | One run, partly with steal time: 6.3 and 16 ms | No |
 | Four or six I/O threads with those options, compilers at a lower priority, and a sender that wakes every 200 us | **Not measured.** Two series failed through errors in their script: an invalid JVM option, and a counter that repeated the first variant 16 times | |
 
-The last row is the next experiment. A second swap in the same JVMs ran only with over 25% steal time, so how much of the cost recurs is not known either.
+## A second swap, and JVMs with one client
+
+Each run added a JVM with one client per zone, and repeated the swap and the kill. Three runs of e53b08c5 alternated with three of 8ed712de, whose load processes had five I/O threads in place of 12, so the two changes are not separated.
+The first run had steal time. No lookup failed. The cells give p99 in ms, for the runs in order.
+
+```sh
+testing/benchmarks/run-scenario faults-sparse tls=true client_settings=bootstrap_timeout=120s generations=3 warm_up=25 echo_steps= single_client_processes=1 print_tables=true \
+  load_java_options=-Dflipstore.client.threads=5 'steps=wait:10 swap kill:10:kill1 wait:10:between swap kill:10:kill2'
+```
+
+| Period | e53b08c5: worst zone and window | One-client JVMs, whole period | 8ed712de: worst zone and window | One-client JVMs, whole period |
+|---|---|---|---|---|
+| Steady | 12, 4.0, 3.6 | 8.3, 4.1, 4.6 | 3.7, 5.3, 3.5 | 3.1, 4.1, 3.4 |
+| First swap | 52, 12, 11 | Both swaps: 12, 5.3, 5.2 | 42, 65, 57 | Both swaps: **4.4, 4.4, 4.6** |
+| Second swap | 11, 7.2, 9.0 | | 17, 16, 9.7 | |
+| First kill | 53, 56, 45 | 12, 13, 12 | 53, 111, 75 | 8.1, 11, 8.5 |
+| Second kill | 20, 10, 15 | 7.5, 6.8, 6.0 | 6.3, 11, 8.1 | 3.7, 5.4, 4.8 |
+
+- **Most of the cost is paid once per JVM.** The second kill has a third to a tenth of the first one's p99.
+- **A JVM with one client, as a user has it, met 2 / 5 ms over both swaps in all three new runs** (p90 1.2 to 1.5), and in two of the three second kills. The first kill misses. Those JVMs share their cores with the packed ones.
+- Five threads save a tenth of the clients' CPU time, but make the first swap's worst window worse, since each has less room for interpreted code. The scenario keeps the default.
+
+Compilers at a lower priority, and the other senders, are still not measured.
 
 ## Against the goals
 

@@ -23,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import javax.crypto.Cipher;
 import javax.crypto.KeyAgreement;
 import javax.crypto.Mac;
@@ -66,9 +65,13 @@ public final class ClassPreloader {
     if (settings.caFile() != null) {
       startLoadingTls();
     }
+    boolean isInterrupted = Thread.interrupted();
     try {
       TRANSPORT.join(TRANSPORT_TIMEOUT_MILLIS);
     } catch (InterruptedException e) {
+      isInterrupted = true;
+    }
+    if (isInterrupted) {
       Thread.currentThread().interrupt();
     }
   }
@@ -127,7 +130,7 @@ public final class ClassPreloader {
 
   private static final class Task extends Thread {
     private final Callable<?> action;
-    private final AtomicBoolean isStarted = new AtomicBoolean();
+    private boolean isStarted;
 
     Task(Callable<?> action) {
       super("flipstore-client-preloader");
@@ -135,8 +138,10 @@ public final class ClassPreloader {
       setDaemon(true);
     }
 
-    void startOnce() {
-      if (!isStarted.getAndSet(true)) {
+    /** A concurrent caller must not return, and join, before the thread has started. */
+    synchronized void startOnce() {
+      if (!isStarted) {
+        isStarted = true;
         start();
       }
     }

@@ -2,6 +2,10 @@ package io.flipstore.client.internal.transport;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -30,7 +34,12 @@ final class ConnectionBudget {
   private final EventLoop eventLoop;
   private final Runnable flusher;
   private final ArrayDeque<Attempt> liveServerAttempts = new ArrayDeque<>();
-  private final ArrayDeque<Attempt> deadServerAttempts = new ArrayDeque<>();
+
+  /** They start in random order, so that a group that has returned waits behind no dead zone. */
+  private final List<Attempt> deadServerAttempts = new ArrayList<>();
+
+  private final SplittableRandom random = new SplittableRandom(0);
+  private int refillCountSinceDeadAttempt;
   private int tokenCount = MAX_TOKENS;
   private boolean isRefillScheduled;
 
@@ -57,9 +66,9 @@ final class ConnectionBudget {
 
   /** Records that an attempt has reached its server, which may have revived that server's group. */
   void recordSuccess() {
-    for (int remaining = deadServerAttempts.size(); remaining > 0; remaining--) {
-      enqueueAttempt(deadServerAttempts.remove());
-    }
+    List<Attempt> attempts = List.copyOf(deadServerAttempts);
+    deadServerAttempts.clear();
+    attempts.forEach(this::enqueueAttempt);
     addTokens(TOKENS_PER_SUCCESS);
   }
 
@@ -77,8 +86,15 @@ final class ConnectionBudget {
       liveServerAttempts.remove().action.run();
     }
     while (hasToken(/* isServerDead= */ true) && !deadServerAttempts.isEmpty()) {
-      deadServerAttempts.remove().action.run();
+      startDeadServerAttempt();
     }
+  }
+
+  private void startDeadServerAttempt() {
+    refillCountSinceDeadAttempt = 0;
+    int lastIndex = deadServerAttempts.size() - 1;
+    Collections.swap(deadServerAttempts, random.nextInt(lastIndex + 1), lastIndex);
+    deadServerAttempts.remove(lastIndex).action.run();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Refills end when the bucket is full.
@@ -92,6 +108,10 @@ final class ConnectionBudget {
   private void refillTokens() {
     isRefillScheduled = false;
     boolean hasWaitingAttempts = !liveServerAttempts.isEmpty() || !deadServerAttempts.isEmpty();
+    // Other failing attempts can keep the bucket below its reserve.
+    if (!deadServerAttempts.isEmpty() && ++refillCountSinceDeadAttempt >= REFILLS_PER_SECOND) {
+      startDeadServerAttempt();
+    }
     addTokens(TOKENS_PER_SECOND / REFILLS_PER_SECOND);
     scheduleRefill();
     if (hasWaitingAttempts) {

@@ -99,6 +99,18 @@ class ConnectionBudgetTest {
     assertThat(attemptCount).isEqualTo(ConnectionBudget.TOKENS_PER_SECOND);
   }
 
+  @Test
+  void reachesAReturnedGroupBehindADeadZoneAndOtherFailingAttempts() {
+    isServerDead = server -> server >= 100 && (server < 700 || handshakeCount == 0);
+    submitAllServers();
+    advanceMillis(1000);
+
+    isServerUp = server -> server >= 700;
+    advanceMillis(15_000);
+
+    assertThat(handshakeCount).isEqualTo(SERVER_COUNT - 700);
+  }
+
   private void submitAllServers() {
     for (int server = 0; server < SERVER_COUNT; server++) {
       submitServer(server);

@@ -84,13 +84,13 @@ class WitnessTest {
 
   @Test
   void dropIsAcknowledgedOnlyOnceTheBucketRecordsIt() throws Exception {
-    CLUSTER.pushTable("dropped", Map.of("key", "42"));
+    CLUSTER.pushTable("recorded", Map.of("key", "42"));
     nodes.killNode(BLOB_SERVICE_ID);
-    assertThatThrownBy(() -> client.dropTable("dropped")).hasMessageContaining("Repeat the drop");
-    assertThat(client.getTableStatus("dropped").isDropped()).isTrue();
+    assertThatThrownBy(() -> client.dropTable("recorded")).hasMessageContaining("Repeat the drop");
+    assertThat(client.getTableStatus("recorded").isDropped()).isTrue();
 
     nodes.restartNode(BLOB_SERVICE_ID);
-    prepareWait().ignoreExceptions().untilAsserted(() -> client.dropTable("dropped"));
+    prepareWait().ignoreExceptions().untilAsserted(() -> client.dropTable("recorded"));
   }
 
   @Test

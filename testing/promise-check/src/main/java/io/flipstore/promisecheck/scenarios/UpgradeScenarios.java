@@ -53,7 +53,7 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
   }
 
   @Scenario(coordinatorCount = 3, startsStopped = true)
-  void upgradeByRestoreOfFourthRelease() throws IOException {
+  void upgradeFromFixtureOfFourthReleaseByRestore() throws IOException {
     extractFixture("e95a4f1a").restoreAndCheckState();
   }
 

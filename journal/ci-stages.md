@@ -25,7 +25,7 @@ so making them free would have gained nothing.
 
 1. The linters, the build and the model tests. Nothing here depends on real time, so it may use every core.
 2. The integration tests, the simulation in two JVMs, and the other modules' tests, four modules at a time. Below 16 cores, these three run in sequence.
-3. The promise check, alone.
+3. The promise check, alone. On 32 cores, its three runs of a few scenarios overlap each other, but not the main set. In sequence they took 180 s, and the stages 371, 650 and 485 s.
 
 The unit suite is defined by excluding the other suites, so a new test cannot be left out.
 Stages 2 and 3 skip the compilation, so they write nothing that another run reads. Their class paths have the modules' class directories, as in `mvn test`.

@@ -16,8 +16,13 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceAccessMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Runs the faults of real file systems. It is skipped without root or loop devices. */
+@Execution(ExecutionMode.CONCURRENT)
 class FileSystemFaultsTest {
   private static final Path PROJECT_DIRECTORY =
       Path.of(System.getProperty("flipstore.project.directory")).normalize();
@@ -51,6 +56,7 @@ class FileSystemFaultsTest {
   }
 
   @Test
+  @ResourceLock(value = ScenariosTest.CORES, mode = ResourceAccessMode.READ)
   void killedScenarioLeavesNoFrozenFileSystem(@TempDir Path directory) throws Exception {
     List<String> commandLine = Network.getIsolationPrefix();
     commandLine.addAll(
@@ -86,6 +92,7 @@ class FileSystemFaultsTest {
   }
 
   @Test
+  @ResourceLock(value = ScenariosTest.CORES, mode = ResourceAccessMode.READ)
   void swapsFinishWhileFileSystemFails(@TempDir Path directory) throws Exception {
     List<String> commandLine =
         new ArrayList<>(

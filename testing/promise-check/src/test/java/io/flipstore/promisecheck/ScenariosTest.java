@@ -12,9 +12,19 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceAccessMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Runs {@code bin/promise-check} on the installation of this build. */
+@Execution(ExecutionMode.CONCURRENT)
 class ScenariosTest {
+  /**
+   * If CI enables parallel tests, runs of a few scenarios share the cores, and the set does not.
+   */
+  static final String CORES = "cores";
+
   private static final Path PROJECT_DIRECTORY =
       Path.of(System.getProperty("flipstore.project.directory")).normalize();
 
@@ -27,6 +37,7 @@ class ScenariosTest {
   }
 
   @Test
+  @ResourceLock(CORES)
   void keepsPromises() throws Exception {
     String setName = System.getProperty("flipstore.test.promise.set", "quick");
     List<String> names =
@@ -38,11 +49,13 @@ class ScenariosTest {
   }
 
   @Test
+  @ResourceLock(value = CORES, mode = ResourceAccessMode.READ)
   void opensStateOfEachRelease() throws Exception {
     runPromiseCheck(0, List.of("upgrade-from-fixture"));
   }
 
   @Test
+  @ResourceLock(value = CORES, mode = ResourceAccessMode.READ)
   void detectsPlantedViolationOfEachPromise() throws Exception {
     assertThat(runPromiseCheck(1, List.of("plant-")))
         .contains(

@@ -1,10 +1,12 @@
 package io.flipstore.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.FlipstoreException;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.integration.support.TestPaths;
@@ -30,6 +32,8 @@ class PrometheusTest {
   private static final String ALERT_STATE =
       System.getProperty("flipstore.test.alert.state", "pending|firing");
 
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(50);
+
   @TempDir Path directory;
 
   @Test
@@ -38,7 +42,7 @@ class PrometheusTest {
     try (TestCluster cluster =
             TestCluster.start("prometheus", options -> options.tlsEnabled(true));
         PortReservation port = PortReservation.reservePorts(1)) {
-      cluster.pushTable("t", Map.of("k", "v"));
+      long nextVersion = cluster.pushTable("t", Map.of("k", "v")) + 1;
       cluster.getLocalCluster().killNode("server-a-1");
       String address = "127.0.0.1:" + port.getFirstPort();
       try (var _ =
@@ -50,11 +54,18 @@ class PrometheusTest {
                       "--web.listen-address=" + address));
           FlipstoreClient client = cluster.prepareClient("a").build();
           ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-        // A lookup of a version that does not exist waits until its timeout.
+        // A lookup of the next version waits until its timeout. A higher version would fail at
+        // once,
+        // as a token of another cluster.
+        long startNanos = System.nanoTime();
+        assertThatThrownBy(() -> client.get("t", new byte[1], nextVersion, LOOKUP_TIMEOUT))
+            .isInstanceOf(FlipstoreException.class);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isGreaterThan(LOOKUP_TIMEOUT.dividedBy(2));
         var _ =
             timer.scheduleAtFixedRate(
                 () -> {
-                  var _ = client.getAsync("t", new byte[1], 99, Duration.ofMillis(50));
+                  var _ = client.getAsync("t", new byte[1], nextVersion, LOOKUP_TIMEOUT);
                 },
                 0,
                 20,

@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
  * Decides when a leader must leave the ensemble, although ZooKeeper would let it go on: its disk
  * hangs, its certificate has expired or it alone cannot reach the bucket, and the other
  * coordinators can replace it.
+ *
+ * <p>A leader with an expired certificate first waits 10 minutes if its followers' certificates
+ * expire within 30 days too. It rejoins once its disk answers or its certificate is renewed. One
+ * that left because of the bucket rejoins at once, as a follower.
  */
 final class ResignationCheck {
   static final Duration DISK_TIMEOUT = Duration.ofSeconds(5);

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether an unanswered attempt deserves a duplicate. The more evidence there is that its
  * own server is the problem, the sooner it does. Confined to one event loop.
+ *
+ * <p>Evidence is that the server has lost recently or gave the last late answers, that its group
+ * has gone down, or that much later lookups were answered. Without any, a hedge waits at least 16
+ * ms and spends a token.
  */
 final class HedgePolicy {
   enum AttemptStatus {

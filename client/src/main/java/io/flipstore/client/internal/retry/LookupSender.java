@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes lookups through the windows of their replicas, and sheds calls that wait during an
  * overload. It sends no duplicates of its own. Confined to one event loop.
+ *
+ * <p>For a few timeouts after a queue has failed a call, calls that have waited a tenth of their
+ * timeout in a long queue fail, so that the queue does not outlast the overload. The keys of a
+ * batch may leave the zone once it has used a quarter of its timeout, and a large value once it has
+ * used half.
  */
 final class LookupSender {
   /** The keys of a batch whose windows decide whether it starts or waits. */

@@ -13,6 +13,10 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * Decides when a late or refused lookup is sent to another replica, and learns from the end of
  * every attempt. Confined to one event loop.
+ *
+ * <p>A lookup may overdraw the budget if it would fail an almost complete batch, or if it was
+ * refused and no call has failed recently. A large value itself is hedged only if its server is
+ * unresponsive, or if the rate of its transfer predicts a missed timeout.
  */
 final class RetryPolicy {
   private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(1);

@@ -10,6 +10,10 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides when the connection of one {@link Endpoint} opens without a lookup, is pinged and closes.
  * Confined to one event loop.
+ *
+ * <p>A silent server counts as down until it replies. Its connection is kept for two minutes, as
+ * long as the server's host acknowledges its packets. Without epoll, and on connections for large
+ * values, acknowledgements cannot be seen, so only connections in their handshake are kept.
  */
 final class ConnectionMaintainer {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

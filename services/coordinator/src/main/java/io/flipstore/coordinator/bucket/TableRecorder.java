@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * <p>Nothing is written before the leader has compared its state with the bucket, which may be
  * newer or belong to another cluster. Nor is anything written while the bucket has lost objects:
  * snapshots on an empty mount point would displace the intact ones on other endpoints.
+ *
+ * <p>Every three seconds, and for a command that changes nothing, it checks that its last snapshot
+ * still exists, and otherwise writes another.
  */
 public final class TableRecorder {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);

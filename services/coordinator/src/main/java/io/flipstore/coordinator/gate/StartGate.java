@@ -36,6 +36,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a coordinator from voting until its disk is known to be up to date. Thread-safe.
  *
+ * <p>A running member that cannot read its database for a starting one stops voting, and passes the
+ * gate again.
+ *
+ * <p>Until a leader has compared its state with the bucket, both that state and the routing name
+ * the last revision of the disks that it started from. If the bucket has a later snapshot, the gate
+ * stays closed at the next start of all coordinators, so that a restore can run.
+ *
  * @see GateDecision
  */
 public final class StartGate {

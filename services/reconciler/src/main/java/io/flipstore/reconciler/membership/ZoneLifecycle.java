@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * partition. Its servers are then released: they get no more leases and delete their files. They
  * are decommissioned together, and only once none can hold a lease, because a starting client
  * trusts a majority of any zone, and swaps no longer wait for a decommissioned one.
+ *
+ * <p>A filling zone becomes active when it covers the versions that have flipped, and has a
+ * placement for those that are downloading. For space, only its own retained files are evicted.
  */
 public final class ZoneLifecycle {
   private final Cluster cluster;

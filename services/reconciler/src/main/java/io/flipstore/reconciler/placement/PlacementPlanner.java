@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * table's traffic and download, and among those to the one with the fewest bytes over all tables.
  * Each group takes the partitions in its own pseudo-random order, so that the partitions of one
  * server lie on many different servers of another group.
+ *
+ * <p>A partition stays only if the partition count is unchanged, and its server is eligible, has
+ * space and is not far above its even share.
  */
 final class PlacementPlanner {
   private record Target(Server server, int partitionCount, long loadBytes, long freeBytes) {

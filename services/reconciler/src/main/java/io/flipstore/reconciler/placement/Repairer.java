@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Gives a partition a candidate when its owner is lost, draining or holding a swap back, and
  * decides which of the two keeps it. A serving replica is removed only after its replacement serves
  * and clients have had time to learn so.
+ *
+ * <p>A partition that none of several replicas could download is left alone, because the blob store
+ * is the likely cause.
  */
 public final class Repairer {
   /** Fewer servers than this may well be stalled for reasons of their own. */

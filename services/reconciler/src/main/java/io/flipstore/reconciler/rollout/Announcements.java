@@ -13,6 +13,14 @@ import java.util.function.Predicate;
 /**
  * Announces a version in the routing before any client may read it. A gateway or coordinator that
  * starts with an old disk then learns of every delivered version from any {@link ServerQuorum}.
+ *
+ * <p>A process whose id another host has taken over counts as unacknowledged until its leases end.
+ * The routing carries that fact, and which servers are new, so that a restore keeps them.
+ *
+ * <p>A quorum counts each server once, by the id that it reports, and a lease override does not
+ * count as a lease. No announcement is needed once the leases on the previous version have ended,
+ * so a gateway that sees such an ended lease at its start treats every downloading version as
+ * possibly delivered.
  */
 public final class Announcements {
   private final Cluster cluster;

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Servers defer the keys whose partition of the previous version is on another server. If the
  * new version would pass even if the previous one held all of those, nobody has to look them up.
  * Otherwise the servers' {@link CanaryShares} grow until the paired keys give a verdict.
+ *
+ * <p>A zone is evaluated by its own lookups. Until one has a verdict, the lookups of all flipped
+ * zones count. A few errors or hits cannot cause a rollback.
  */
 final class CanaryCheck {
   /** Fewer errors, or fewer hits in the previous version, than this can be chance. */

@@ -24,7 +24,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses an earlier version of a dataset, and publishes its builds under a new number. */
+/**
+ * Chooses an earlier version of a dataset, and publishes its builds under a new number.
+ *
+ * <p>No server names a cancelled version as a successor. Its predecessor stays active until the
+ * rollback has flipped, and is published again if the rollback misses its deadline. While a zone is
+ * still on that predecessor, the rollback has only the time that was left to the cancelled version.
+ */
 public final class Rollbacks {
   private final Cluster cluster;
   private final VersionLedger ledger;

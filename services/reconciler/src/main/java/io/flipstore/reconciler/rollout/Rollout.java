@@ -14,7 +14,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Brings every zone, one at a time, to the highest version that any zone has activated. */
+/**
+ * Brings every zone, one at a time, to the highest version that any zone has activated.
+ *
+ * <p>A version does not flip while a newer one is reserved, if the disks cannot hold both.
+ *
+ * <p>A canary check compares a version only with the one that was activated last before it, and
+ * ends when that one retires. Until it has had enough results, a restart of a server in a flipped
+ * zone or an outage of all zones starts the soak again. A zone whose leases on the old version
+ * cannot be renewed flips at once, and the check continues there.
+ */
 public final class Rollout {
   /** How long past the soak time a swap waits for canary results that are due. */
   private static final long MAX_RESULT_DELAY_MILLIS = 10_000;

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * tick replaces the outdated versions if no other swap must finish first: the live builds are
  * published again, and a downloading version is numbered again behind them. So changes are batched,
  * and a new leader or a restore needs no record of a change in progress.
+ *
+ * <p>The routing keeps the build of a renumbered version as version -2 meanwhile, and the
+ * suppression inherits the live version's expiry. While a publish is downloading or waits for
+ * admission, suppressions are 2.5 s apart.
  */
 public final class Suppressions {
   /** The time that a publish gets between two suppressions, to be admitted or to download. */

@@ -1,8 +1,8 @@
 package io.flipstore.reconciler.sizing;
 
 /**
- * Every measured figure that the sizing model uses. The table under "The model" in
- * docs/reference/sizing.md gives their sources, and must change with them.
+ * Every measured figure that the sizing model uses. journal/sizing-inputs.md gives their sources.
+ * That table and "The model" in docs/reference/sizing.md must change with them.
  */
 public final class Measurements {
   /** The default of {@link ServerCapacity#lookupsPerSecond()}: about one core without a cache. */

@@ -8,7 +8,12 @@ import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.FileKey;
 import java.io.IOException;
 
-/** Reads files from the blob store. Thread-safe. */
+/**
+ * Reads files from the blob store. Thread-safe.
+ *
+ * <p>Downloads at up to 300 MB/s use small receive buffers, so that the store cannot send bursts.
+ * If such a download is too slow, large buffers are used for ten minutes.
+ */
 final class BucketSource implements PartitionSource {
   /**
    * The kernel would grow a buffer to megabytes, which the store fills at the speed of the link

@@ -50,6 +50,11 @@ import org.slf4j.LoggerFactory;
  * tables/TABLE/BUILD_ID/*.partial, *.deleted being downloaded or deleted
  * tables/TABLE@replacement/BUILD_ID/         a build whose usual directory is corrupt
  * </pre>
+ *
+ * <p>A partition file, the directory of a build or a table, {@code routing.bin}, {@code
+ * process.lock} or {@code write-probe} with a corrupt inode is replaced under another name. A
+ * manifest with one is downloaded at each start and kept in memory. A directory counts as corrupt
+ * too if it gives three I/O errors in a row while its disk answers other reads.
  */
 public final class DataDirectory {
   private static final int FORMAT_VERSION = 1;

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * The identities of the disks that may hold a server's files, stored in its data directory. They
  * distinguish a new disk from the empty mount point of a known one, and keep a disk known after it
  * has left the configuration. Thread-safe.
+ *
+ * <p>If a recorded disk takes the path of a missing one, the path that it has left stands for the
+ * missing one.
  */
 public final class DiskRegistry {
   private static final int FORMAT_VERSION = 1;

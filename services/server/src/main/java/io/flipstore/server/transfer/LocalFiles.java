@@ -33,6 +33,11 @@ import org.slf4j.LoggerFactory;
 /**
  * All builds on the server's disks: puts files into and out of service. Owned by the reconciler's
  * thread.
+ *
+ * <p>A build's files are served only if their manifest has the creation time, seed and partition
+ * count that the routing gives, so the files of a dropped build are replaced even if a new build
+ * has the same id. A partition file that is older than its manifest, as after a copy that did not
+ * keep modification times, is verified in full before it is served.
  */
 final class LocalFiles {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFiles.class);

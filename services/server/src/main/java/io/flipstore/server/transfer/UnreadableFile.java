@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file that is out of service after an I/O error, which proves nothing about its content. An
  * attempt repeats the failed read and opens the file again.
+ *
+ * <p>It is kept until a reread succeeds or a replacement is complete. If the replacement needs its
+ * space, it is deleted first, after eight failed rereads and after a source's copy has been
+ * verified.
  */
 final class UnreadableFile extends Transfer {
   /** The retry delays between this many attempts add up to 6 s, which outlasts a brief fault. */

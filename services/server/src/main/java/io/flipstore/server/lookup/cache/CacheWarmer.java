@@ -30,6 +30,9 @@ import java.util.stream.Collectors;
  *
  * <p>It also marks the entries of files that are no longer served as the first to evict.
  * Thread-safe.
+ *
+ * <p>It makes at most 40,000 reads per second, and slows down to as few as 1,000 when the share of
+ * lookups that wait more than 2 ms for the disk rises.
  */
 public final class CacheWarmer implements AutoCloseable {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * when other processes need it. The served versions of a table rank equally. A new version
  * therefore displaces part of the live one as its files arrive, and a flip adds no disk reads. See
  * journal/spare-memory.md.
+ *
+ * <p>A use must save one read per second for each megabyte that it loads. The memory of a retired,
+ * dropped or purged version is overwritten.
  */
 public final class MemoryManager implements AutoCloseable {
   /** Any disk absorbs this many reads, so a server with fewer takes no memory. */

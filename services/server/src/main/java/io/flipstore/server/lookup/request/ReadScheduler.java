@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>At most {@link #SLOT_COUNT} reads run, and batches get only half of the slots. The rest wait
  * in a {@link ReadQueue} per lane. A lookup is refused on arrival if its predicted wait exceeds the
  * limit that it carries, and dropped from the queue once its client has abandoned it.
+ *
+ * <p>A disk has a queue when even its fastest reads take much longer than its own minimum, and no
+ * pause of the event loop explains that.
  */
 public final class ReadScheduler implements DiskReader.Listener {
   /** Deep enough to saturate a disk; more would only move the queue where it is not fair. */

@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Most endpoints of a large cluster are {@linkplain Endpoint#isIdle idle}. Periodic work visits
  * only the <i>active</i> ones, which include all others: every event that can end an endpoint's
  * idleness calls {@link #markActive}.
- *
- * <p>In a large cluster, the pool connects to its own zone at its start, and to the first fallback
- * group in the background, so that a failover needs no handshake. Connections to the second group
- * open on demand, and close after ten idle minutes. Others open only if all replicas in those
- * groups are down or refuse a lookup, or while a lookup waits for routing.
  */
 public final class ConnectionPool {
   /** Applies unless the cluster is small. */

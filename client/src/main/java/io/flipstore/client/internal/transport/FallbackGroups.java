@@ -13,6 +13,10 @@ import java.util.stream.Stream;
  * every partition, so the client needs no connections to the rest of the cluster. Rendezvous
  * hashing with the client's seed spreads clients over the groups, and keeps the choice when servers
  * change.
+ *
+ * <p>A client connects to the first group in the background, so that a failover needs no handshake.
+ * Connections to the second open on demand, and close after ten idle minutes. Others open only if
+ * all replicas in those groups are down or refuse a lookup, or while a lookup waits for routing.
  */
 public final class FallbackGroups {
   public enum Rank {

@@ -234,3 +234,11 @@ was then added to it, which gave 4.3 ms.
 
 With every server killed, the first `UnavailableException` took 9.5 ms against a limit of 5 ms, and later ones 0.6 ms. The
 warm-up now ends with a failing lookup. In three runs of 1,000 errors the first took 0.8, 0.9 and 2.7 ms, and the slowest 4.4 ms.
+
+## Package dependencies
+`client`, `embedding`, `internal` and three of its subpackages formed one import cycle. Four classes of `client` and three of `embedding` imported the implementation, which imports both.
+The utility classes of the API now lie below it, in `internal.support`. The settings' parser moved to `embedding`, and everything that constructs a client to `factory`, the top layer.
+
+One edge remains: `FlipstoreClientBuilder` calls `ClientFactory`. `FlipstoreClient.builder().build()` must reach an implementation of an interface in its own package. `ModuleDependencyTest` allows only that edge. Rejected by reasoning:
+- `ServiceLoader` or reflection: it hides the edge from the compiler, and breaks in a shaded jar that does not merge service files.
+- The API's types in another package than the builder: it breaks every program.

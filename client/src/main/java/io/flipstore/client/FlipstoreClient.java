@@ -1,7 +1,7 @@
 package io.flipstore.client;
 
-import io.flipstore.client.internal.Keys;
-import io.flipstore.client.internal.Projections;
+import io.flipstore.client.internal.support.Keys;
+import io.flipstore.client.internal.support.Projections;
 import io.flipstore.protocol.fields.FieldSelection;
 import java.time.Duration;
 import java.util.List;
@@ -163,14 +163,14 @@ public interface FlipstoreClient extends AutoCloseable {
   default List<LookupResult> getAllFields(
       String table, List<?> keys, List<String> fields, long minVersion) {
     FieldSelection selection = Projections.selectFields(fields);
-    return Projections.projectResults(getAll(table, keys, minVersion), selection);
+    return LookupResult.projectResults(getAll(table, keys, minVersion), selection);
   }
 
   /** As {@link #getAllFields(String, List, List, long)}, with {@code timeout}. */
   default List<LookupResult> getAllFields(
       String table, List<?> keys, List<String> fields, long minVersion, Duration timeout) {
     FieldSelection selection = Projections.selectFields(fields);
-    return Projections.projectResults(getAll(table, keys, minVersion, timeout), selection);
+    return LookupResult.projectResults(getAll(table, keys, minVersion, timeout), selection);
   }
 
   default CompletableFuture<List<LookupResult>> getAllFieldsAsync(
@@ -183,7 +183,7 @@ public interface FlipstoreClient extends AutoCloseable {
       String table, List<?> keys, List<String> fields, long minVersion) {
     FieldSelection selection = Projections.selectFields(fields);
     return getAllAsync(table, keys, minVersion)
-        .thenApply(results -> Projections.projectResults(results, selection));
+        .thenApply(results -> LookupResult.projectResults(results, selection));
   }
 
   /** The asynchronous form of {@link #getAllFields(String, List, List, long, Duration)}. */
@@ -191,7 +191,7 @@ public interface FlipstoreClient extends AutoCloseable {
       String table, List<?> keys, List<String> fields, long minVersion, Duration timeout) {
     FieldSelection selection = Projections.selectFields(fields);
     return getAllAsync(table, keys, minVersion, timeout)
-        .thenApply(results -> Projections.projectResults(results, selection));
+        .thenApply(results -> LookupResult.projectResults(results, selection));
   }
 
   /**

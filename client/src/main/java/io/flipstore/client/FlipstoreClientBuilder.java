@@ -1,9 +1,6 @@
 package io.flipstore.client;
 
-import io.flipstore.client.embedding.ClassPreloader;
-import io.flipstore.client.embedding.ClientSettings;
-import io.flipstore.client.internal.ClusterClient;
-import io.flipstore.client.internal.SettingsParser;
+import io.flipstore.client.factory.ClientFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -155,12 +152,7 @@ public final class FlipstoreClientBuilder {
    * @throws AccessDeniedException if the servers refuse the token
    */
   public FlipstoreClient build() {
-    ClassPreloader.startLoading();
-    ClientSettings settings = SettingsParser.parseFile(configFile, overrides);
-    ClassPreloader.finishLoading(settings);
-    ClusterClient client = ClusterClient.connect(settings);
-    client.setLookupListener(lookupListener);
-    return client;
+    return ClientFactory.buildClient(configFile, overrides, lookupListener);
   }
 
   private FlipstoreClientBuilder setOverride(String name, Object value) {

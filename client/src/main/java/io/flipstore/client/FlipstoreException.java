@@ -1,6 +1,6 @@
 package io.flipstore.client;
 
-import io.flipstore.client.internal.transport.SharedThreads;
+import io.flipstore.client.internal.support.IoThreads;
 
 /** Base class of client failures. Messages never contain keys, values or tokens. */
 public abstract class FlipstoreException extends RuntimeException {
@@ -16,6 +16,6 @@ public abstract class FlipstoreException extends RuntimeException {
    */
   @Override
   public synchronized Throwable fillInStackTrace() {
-    return SharedThreads.isEventLoopThread() ? this : super.fillInStackTrace();
+    return IoThreads.isEventLoopThread() ? this : super.fillInStackTrace();
   }
 }

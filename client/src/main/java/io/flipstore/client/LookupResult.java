@@ -2,8 +2,10 @@ package io.flipstore.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.flipstore.client.internal.Projections;
+import io.flipstore.client.internal.support.Projections;
+import io.flipstore.protocol.fields.FieldSelection;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +74,28 @@ public final class LookupResult {
    * @throws ValueTypeException if the value is not a JSON object
    */
   public @Nullable String getField(String name) {
-    return value == null ? null : Projections.extractField(value, name);
+    if (value == null) {
+      return null;
+    }
+    byte[] @Nullable [] texts = Projections.selectFields(List.of(name)).extractFields(value);
+    if (texts == null) {
+      throw new ValueTypeException("The value is not a JSON object, so it has no fields");
+    }
+    return texts[0] == null ? null : new String(texts[0], UTF_8);
+  }
+
+  /** Projects whole values, which it leaves unchanged. */
+  static List<LookupResult> projectResults(List<LookupResult> results, FieldSelection selection) {
+    return Projections.checkResults(
+        results.stream().map(result -> result.projectValue(selection)).toList(),
+        LookupResult::valueOrNull,
+        ValueTypeException::new);
+  }
+
+  private LookupResult projectValue(FieldSelection selection) {
+    return value == null
+        ? this
+        : new LookupResult(version, buildId, selection.projectValue(value.clone()));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.flipstore.client;
 
-import io.flipstore.client.internal.Keys;
+import io.flipstore.client.internal.support.Keys;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

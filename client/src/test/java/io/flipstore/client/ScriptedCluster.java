@@ -2,8 +2,9 @@ package io.flipstore.client;
 
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
-import io.flipstore.client.internal.SettingsParser;
+import io.flipstore.client.factory.ClientFactory;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.Replica;
@@ -168,8 +169,8 @@ final class ScriptedCluster implements AfterEachCallback {
     EventLoopGroup group = EmbeddedClient.TRANSPORT.createEventLoopGroup(1, "gateway");
     gatewayEventLoops.add(group);
     EmbeddedClient client =
-        EmbeddedClient.startOnEventLoops(
-            SettingsParser.parseFile(null, settings), List.of(group.next()), hasVersionFloors);
+        ClientFactory.startOnEventLoops(
+            ClientSettings.parseValues(settings), List.of(group.next()), hasVersionFloors);
     clients.add(client);
     return client;
   }

@@ -1,6 +1,5 @@
 package io.flipstore.client.embedding;
 
-import io.flipstore.client.internal.SettingsParser;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +26,14 @@ public record ClientSettings(
     ClientTransport transport,
     int cacheSize,
     Duration slowLogThreshold) {
+
+  /** The upper bound of every duration setting, and of the timeout of a call. */
+  public static final Duration MAX_DURATION = Duration.ofDays(1);
+
+  /** As {@link #parseValues}, for the YAML {@code file} if it is not null and its overrides. */
+  public static ClientSettings parseFile(@Nullable Path file, Map<String, ?> overrides) {
+    return SettingsParser.parseFile(file, overrides);
+  }
 
   /**
    * Parses the settings of docs/reference/client.md, given as nested maps or by dotted names.

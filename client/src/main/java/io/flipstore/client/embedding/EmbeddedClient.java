@@ -2,11 +2,9 @@ package io.flipstore.client.embedding;
 
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
-import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.LookupHistogram;
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,24 +16,6 @@ import org.jspecify.annotations.Nullable;
 public interface EmbeddedClient extends FlipstoreClient {
   /** The socket implementation of every client in this JVM. */
   Transport TRANSPORT = Transport.EPOLL.selectAvailable();
-
-  /** Starts a client on the JVM's shared event loops and waits until it has routing. */
-  static EmbeddedClient connect(ClientSettings settings) {
-    return ClusterClient.connect(settings);
-  }
-
-  /**
-   * Starts a client on the caller's {@link #TRANSPORT} event loops. Lookups fail until {@link
-   * #isReady}. A lookup that starts on one of the loops also completes on it.
-   *
-   * @param hasVersionFloors false only for a proxy whose callers carry their own version tokens. If
-   *     true, the client is ready only once its floors cover every version that an earlier process
-   *     can have delivered
-   */
-  static EmbeddedClient startOnEventLoops(
-      ClientSettings settings, List<EventLoop> eventLoops, boolean hasVersionFloors) {
-    return ClusterClient.startOnEventLoops(settings, eventLoops, hasVersionFloors);
-  }
 
   /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */
   void awaitStartup();

@@ -7,6 +7,7 @@ import io.flipstore.client.LookupInterruptedException;
 import io.flipstore.client.LookupListener;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.LookupTimeoutException;
+import io.flipstore.client.ValueTypeException;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.client.embedding.RequestObserver;
@@ -14,6 +15,9 @@ import io.flipstore.client.embedding.TransferBudget;
 import io.flipstore.client.internal.retry.Request;
 import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.WarmUp;
+import io.flipstore.client.internal.support.IoThreads;
+import io.flipstore.client.internal.support.Keys;
+import io.flipstore.client.internal.support.Projections;
 import io.flipstore.client.internal.transport.SharedThreads;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.fields.FieldSelection;
@@ -69,7 +73,7 @@ public final class ClusterClient implements EmbeddedClient {
     listWorkers().forEach(IoWorker::start);
   }
 
-  /** Implements {@link EmbeddedClient#connect}. */
+  /** Implements {@code ClientFactory.connect}. */
   public static ClusterClient connect(ClientSettings settings) {
     checkBlockingAllowed();
     ClusterClient client =
@@ -86,7 +90,7 @@ public final class ClusterClient implements EmbeddedClient {
     }
   }
 
-  /** Implements {@link EmbeddedClient#startOnEventLoops}. */
+  /** Implements {@code ClientFactory.startOnEventLoops}. */
   public static ClusterClient startOnEventLoops(
       ClientSettings settings, List<EventLoop> eventLoops, boolean hasVersionFloors) {
     FloorMode floorMode = hasVersionFloors ? FloorMode.ACROSS_RESTARTS : FloorMode.NONE;
@@ -207,7 +211,8 @@ public final class ClusterClient implements EmbeddedClient {
   public CompletableFuture<List<LookupResult>> getAllFieldsAsync(
       String table, List<?> keys, List<String> fields, long minVersion, Duration timeout) {
     return submitKeys(table, keys, Projections.selectFields(fields), minVersion, timeout, null)
-        .thenApply(Projections::checkResults);
+        .thenApply(results ->
+            Projections.checkResults(results, LookupResult::valueOrNull, ValueTypeException::new));
   }
 
   private CompletableFuture<List<LookupResult>> submitKeys(
@@ -286,7 +291,7 @@ public final class ClusterClient implements EmbeddedClient {
               .exceptionally(failure -> null)
               .thenCompose(unused -> state.transport.close())
               .thenRun(eventLoopReleaser);
-      if (!SharedThreads.isEventLoopThread()) {
+      if (!IoThreads.isEventLoopThread()) {
         closed.join();
       }
     }
@@ -318,7 +323,7 @@ public final class ClusterClient implements EmbeddedClient {
       @Nullable RequestObserver observer) {
     if (timeout.isNegative()
         || timeout.isZero()
-        || timeout.compareTo(SettingsParser.MAX_DURATION) > 0) {
+        || timeout.compareTo(ClientSettings.MAX_DURATION) > 0) {
       throw new IllegalArgumentException(
           "timeout is " + timeout + ", expected a positive duration of at most 24 hours");
     }
@@ -375,7 +380,7 @@ public final class ClusterClient implements EmbeddedClient {
   }
 
   private static void checkBlockingAllowed() {
-    if (SharedThreads.isEventLoopThread()) {
+    if (IoThreads.isEventLoopThread()) {
       throw new IllegalStateException(
           "A blocking call on a client I/O thread would deadlock; use getAsync or getAllAsync");
     }

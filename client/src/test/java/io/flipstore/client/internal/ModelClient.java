@@ -70,7 +70,7 @@ final class ModelClient implements ConnectionListener {
     timers.freezeTime();
     Map<String, Object> values = new HashMap<>(model.clientSettings);
     values.putAll(Map.of("bootstrap", "localhost:1", "zone", zone));
-    ClientSettings settings = SettingsParser.parseFile(null, values);
+    ClientSettings settings = ClientSettings.parseValues(values);
     state = new ClientState(settings, FloorMode.INSTANCE);
     network = new ModelNetwork(model, zone);
     pool =

@@ -3,6 +3,7 @@ package io.flipstore.gateway;
 import io.flipstore.client.UnavailableException;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.factory.ClientFactory;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.ConfigurationException;
@@ -144,7 +145,7 @@ public final class Gateway implements AutoCloseable {
       @Nullable KnownServers knownServers)
       throws IOException {
     EmbeddedClient client =
-        EmbeddedClient.startOnEventLoops(
+        ClientFactory.startOnEventLoops(
             settings,
             Stream.generate(eventLoops::next).limit(settings.ioThreads()).toList(),
             floors != null);

@@ -60,28 +60,39 @@ class ModuleDependencyTest {
     }
   }
 
+  /** The one exception is the public builder, which has to construct the implementation. */
   @Test
   void clientPackagesImportOnlyEarlierOnes() throws Exception {
     List<String> packages =
-        List.of("support", "datagram", "transport", "routing", "balancing", "cache", "retry");
-    Pattern internalImport =
-        Pattern.compile("import (?:static )?io[.]flipstore[.]client[.]internal[.](\\w+)");
-    for (String name : packages) {
-      try (Stream<Path> files =
-          Files.list(
-              TestPaths.PROJECT_DIRECTORY.resolve(
-                  "client/src/main/java/io/flipstore/client/internal", name))) {
-        for (Path file : files.toList()) {
-          assertThat(
-                  internalImport
-                      .matcher(Files.readString(file))
-                      .results()
-                      .map(match -> match.group(1)))
-              .as(file.toString())
-              .isSubsetOf(packages.subList(0, packages.indexOf(name) + 1));
-        }
+        List.of(
+            "client.internal.support",
+            "client",
+            "client.embedding",
+            "client.internal.datagram",
+            "client.internal.transport",
+            "client.internal.routing",
+            "client.internal.balancing",
+            "client.internal.cache",
+            "client.internal.retry",
+            "client.internal",
+            "client.factory");
+    Pattern classReference = Pattern.compile("io[.]flipstore[.](client[.a-z]*)[.][A-Z]\\w*");
+    Path root = TestPaths.PROJECT_DIRECTORY.resolve("client/src/main/java/io/flipstore");
+    List<String> upwardReferences = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".java")).toList()) {
+        String packageName = root.relativize(file.getParent()).toString().replace('/', '.');
+        assertThat(packageName).isIn(packages);
+        classReference
+            .matcher(Files.readString(file))
+            .results()
+            .filter(match -> packages.indexOf(match.group(1)) > packages.indexOf(packageName))
+            .forEach(match -> upwardReferences.add(file.getFileName() + " -> " + match.group()));
       }
     }
+    assertThat(upwardReferences)
+        .containsExactly(
+            "FlipstoreClientBuilder.java -> io.flipstore.client.factory.ClientFactory");
   }
 
   @Test

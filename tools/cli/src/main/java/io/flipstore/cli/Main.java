@@ -7,7 +7,7 @@ import io.flipstore.cli.local.LocalCommands;
 import io.flipstore.cli.lookup.LookupCommands;
 import io.flipstore.cli.plan.PlanCommands;
 import io.flipstore.cli.server.ServerCommands;
-import io.flipstore.client.embedding.ClassPreloader;
+import io.flipstore.client.factory.ClassPreloader;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Durations;
 import io.flipstore.runtime.ByteSize;

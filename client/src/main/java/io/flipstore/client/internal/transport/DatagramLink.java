@@ -21,7 +21,7 @@ final class DatagramLink implements DatagramPath.Listener {
   private static final int MAX_HINTS = 4;
 
   /** These pings follow each other within the loss timeout, in case they are lost too. */
-  private static final int MAX_PROMPT_PROBES = 3;
+  private static final int MAX_IMMEDIATE_PROBES = 3;
 
   /** Twice the time after which the coordinators mark a server that has stopped as unavailable. */
   private static final long MAX_UNEXPLAINED_SILENCE_NANOS = SECONDS.toNanos(10);
@@ -186,7 +186,7 @@ final class DatagramLink implements DatagramPath.Listener {
     isGoingAway = false;
     portState = PortProber.State.UNKNOWN;
     if (!isUsable()) {
-      selector.hastenRetries(nowNanos);
+      selector.scheduleImmediateRetries(nowNanos);
     }
     scope.isBlocked = false; // PENDING does not end its wait.
     endpoint.group.datagrams.recordReply();
@@ -239,7 +239,7 @@ final class DatagramLink implements DatagramPath.Listener {
 
   @Override
   public void onOvertaken(long nowNanos) {
-    if (probeCount < MAX_PROMPT_PROBES
+    if (probeCount < MAX_IMMEDIATE_PROBES
         && nowNanos - lastSendNanos > 2 * Frames.PENDING_DELAY_NANOS
         && getSilenceNanos(nowNanos) > 0) {
       queueProbe();

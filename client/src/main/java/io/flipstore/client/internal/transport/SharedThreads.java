@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.transport;
 
+import io.flipstore.client.internal.support.IoThreads;
 import io.flipstore.protocol.net.Addresses;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
@@ -26,12 +27,11 @@ public final class SharedThreads {
 
   static final AddressResolver RESOLVER = new AddressResolver(Addresses::resolveAddress);
 
-  private static final String EVENT_LOOP_NAME = "flipstore-client-io";
   static final int LARGE_VALUE_THREAD_COUNT = 2;
 
   public static final SharedEventLoops IO_LOOPS =
       new SharedEventLoops(
-          EVENT_LOOP_NAME,
+          IoThreads.NAME_PREFIX,
           () ->
               Integer.getInteger(
                   "flipstore.client.threads",
@@ -40,10 +40,6 @@ public final class SharedThreads {
       new SharedEventLoops("flipstore-client-large-value", () -> LARGE_VALUE_THREAD_COUNT);
 
   private SharedThreads() {}
-
-  public static boolean isEventLoopThread() {
-    return Thread.currentThread().getName().startsWith(EVENT_LOOP_NAME);
-  }
 
   private static Executor createExecutor(int threadCount, String threadName) {
     ThreadPoolExecutor executor =

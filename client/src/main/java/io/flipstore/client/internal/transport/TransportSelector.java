@@ -147,7 +147,7 @@ final class TransportSelector implements DatagramNetwork.Receiver {
   }
 
   /** Records that a blocked server has answered, so the cause may have ended for others too. */
-  void hastenRetries(long nowNanos) {
+  void scheduleImmediateRetries(long nowNanos) {
     nextRetryNanos = nowNanos;
     retryCount += RETRIES_PER_SUCCESS;
   }

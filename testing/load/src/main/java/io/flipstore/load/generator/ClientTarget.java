@@ -4,7 +4,7 @@ import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.ClientSettings;
-import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.factory.ClientFactory;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.runtime.Configuration;
 import java.lang.reflect.Method;
@@ -37,7 +37,7 @@ public final class ClientTarget implements LoadTarget {
         ClientSettings settings =
             ClientConfigurations.createSettings(configuration, zone.equals(NO_ZONE) ? null : zone);
         for (int index = 0; index < clientsPerZone; index++) {
-          targets.add(new ClientTarget(zone, EmbeddedClient.connect(settings)));
+          targets.add(new ClientTarget(zone, ClientFactory.connect(settings)));
         }
       }
       return targets;

@@ -2,7 +2,7 @@ package io.flipstore.cli.admin;
 
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
-import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.factory.ClientFactory;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.Errors;
@@ -31,7 +31,7 @@ final class SuppressCommand extends SuppressionCommand {
             .toList();
     List<String> overrides = List.of("client.warm_up=false", "client.timeout=2s");
     try (FlipstoreClient client =
-        EmbeddedClient.connect(
+        ClientFactory.connect(
             ClientConfigurations.createSettings(
                 config.loadConfiguration().withOverrides(overrides), null))) {
       long absentCount =

@@ -8,7 +8,7 @@ import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.doctor.DatagramProbe.Outcome;
-import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.factory.ClientFactory;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
@@ -148,7 +148,7 @@ final class ClusterChecks {
   /** Connects as an application does, which tests the servers' certificates and the token. */
   static void checkLookupAccess(Configuration configuration, Findings findings) {
     try (var _ =
-        EmbeddedClient.connect(
+        ClientFactory.connect(
             ClientConfigurations.createSettings(
                 configuration.withOverrides(List.of("client.warm_up=false")), null))) {
       findings.addOk("A server accepted the connection and sent its routing");

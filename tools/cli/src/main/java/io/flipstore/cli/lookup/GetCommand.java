@@ -9,9 +9,10 @@ import io.flipstore.cli.UsageException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.CallTrace;
-import io.flipstore.client.embedding.ClassPreloader;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.factory.ClassPreloader;
+import io.flipstore.client.factory.ClientFactory;
 import io.flipstore.format.Manifest;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.ResultDocument;
@@ -99,7 +100,7 @@ final class GetCommand implements Callable<Integer> {
     ClientSettings settings = loadSettings();
     ClassPreloader.finishLoading(settings);
     Explainer explainer = new Explainer();
-    try (EmbeddedClient client = EmbeddedClient.connect(settings)) {
+    try (EmbeddedClient client = ClientFactory.connect(settings)) {
       VersionDocument document = lookUpKeys(client, settings.timeout(), explainer);
       printResults(
           explainer

@@ -1,4 +1,4 @@
-package io.flipstore.client.internal;
+package io.flipstore.client.internal.support;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,7 +26,8 @@ public final class Keys {
     return key.getBytes(UTF_8);
   }
 
-  static byte[] copyKey(Object key) {
+  /** Returns the bytes of a {@code byte[]} or {@code String} key, in a new array. */
+  public static byte[] copyKey(Object key) {
     if (key instanceof byte[] bytes) {
       return checkKeyLength(bytes).clone();
     }

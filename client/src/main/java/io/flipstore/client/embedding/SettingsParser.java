@@ -1,7 +1,7 @@
-package io.flipstore.client.internal;
+package io.flipstore.client.embedding;
 
-import io.flipstore.client.embedding.ClientSettings;
-import io.flipstore.client.embedding.ClientTransport;
+import static io.flipstore.client.embedding.ClientSettings.MAX_DURATION;
+
 import io.flipstore.protocol.Durations;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.settings.SettingSyntax;
@@ -15,8 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The names, defaults and valid ranges of the {@link ClientSettings}. */
-public final class SettingsParser {
-  static final Duration MAX_DURATION = Duration.ofDays(1);
+final class SettingsParser {
   private static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofNanos(500_000);
   private static final Duration DEFAULT_MAX_HEDGE_DELAY = Duration.ofSeconds(1);
   private static final SettingSyntax SYNTAX = new SettingSyntax();
@@ -32,8 +31,7 @@ public final class SettingsParser {
     tree = merged;
   }
 
-  /** Parses the YAML {@code file}, or only {@code overrides} if it is null. */
-  public static ClientSettings parseFile(@Nullable Path file, Map<String, ?> overrides) {
+  static ClientSettings parseFile(@Nullable Path file, Map<String, ?> overrides) {
     if (file == null) {
       return parseValues(overrides);
     }
@@ -44,8 +42,7 @@ public final class SettingsParser {
     }
   }
 
-  /** Parses settings that are given as nested maps or by dotted names. */
-  public static ClientSettings parseValues(Map<String, ?> values) {
+  static ClientSettings parseValues(Map<String, ?> values) {
     return new SettingsParser(SettingTree.wrapMapping(values, SYNTAX), Map.of()).readSettings();
   }
 

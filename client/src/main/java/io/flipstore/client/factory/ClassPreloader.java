@@ -1,5 +1,7 @@
-package io.flipstore.client.embedding;
+package io.flipstore.client.factory;
 
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.client.internal.retry.Dispatcher;
 import io.flipstore.client.internal.routing.RoutingSubscription;

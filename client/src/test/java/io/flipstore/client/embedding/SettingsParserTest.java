@@ -1,9 +1,8 @@
-package io.flipstore.client.internal;
+package io.flipstore.client.embedding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.flipstore.client.embedding.ClientSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

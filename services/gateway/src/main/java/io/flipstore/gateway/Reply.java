@@ -89,12 +89,10 @@ final class Reply {
     errorWriter = writer;
   }
 
-  /** Adds a key. The returned supplier may be called only by the result writer. */
-  Supplier<LookupResult> addKey(String table, byte[] key, VersionRange versions) {
-    return addKey(table, key, versions, null);
-  }
-
-  /** Adds a key whose value is reduced to its projection, unless {@code fields} is null. */
+  /**
+   * Adds a key whose value is reduced to its projection, unless {@code fields} is null. The
+   * returned supplier may be called only by the result writer.
+   */
   Supplier<LookupResult> addKey(
       String table, byte[] key, VersionRange versions, @Nullable FieldSelection fields) {
     TableRead read = findOrAddRead(table, fields);

@@ -164,7 +164,7 @@ class ReplyQueueTest {
   @Test
   void encodesAgainIfALargeReplyIsRepeatedOnANewerVersion() {
     Reply reply = new Reply(0, _ -> {});
-    Supplier<LookupResult> result = reply.addKey("t", new byte[1], VersionRange.ANY);
+    Supplier<LookupResult> result = reply.addKey("t", new byte[1], VersionRange.ANY, null);
     Supplier<Long> encoded = reply.setEncoder(() -> result.get().version());
     for (LookupResult next :
         List.of(new LookupResult(1, new byte[1 << 20]), new LookupResult(2, null))) {

@@ -63,30 +63,31 @@ class ModuleDependencyTest {
   /** The one exception is the public builder, which has to construct the implementation. */
   @Test
   void clientPackagesImportOnlyEarlierOnes() throws Exception {
-    List<String> packages =
+    List<String> suffixes =
         List.of(
-            "client.internal.support",
-            "client",
-            "client.embedding",
-            "client.internal.datagram",
-            "client.internal.transport",
-            "client.internal.routing",
-            "client.internal.balancing",
-            "client.internal.cache",
-            "client.internal.retry",
-            "client.internal",
-            "client.factory");
-    Pattern classReference = Pattern.compile("io[.]flipstore[.](client[.a-z]*)[.][A-Z]\\w*");
-    Path root = TestPaths.PROJECT_DIRECTORY.resolve("client/src/main/java/io/flipstore");
+            ".internal.support",
+            "",
+            ".embedding",
+            ".internal.datagram",
+            ".internal.transport",
+            ".internal.routing",
+            ".internal.balancing",
+            ".internal.cache",
+            ".internal.retry",
+            ".internal",
+            ".factory");
+    Pattern classReference = Pattern.compile("io[.]flipstore[.]client([.a-z]*)[.][A-Z]\\w*");
+    Path root = TestPaths.PROJECT_DIRECTORY.resolve("client/src/main/java/io/flipstore/client");
     List<String> upwardReferences = new ArrayList<>();
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".java")).toList()) {
-        String packageName = root.relativize(file.getParent()).toString().replace('/', '.');
-        assertThat(packageName).isIn(packages);
+        String suffix =
+            file.getParent().toString().substring(root.toString().length()).replace('/', '.');
+        assertThat(suffix).isIn(suffixes);
         classReference
             .matcher(Files.readString(file))
             .results()
-            .filter(match -> packages.indexOf(match.group(1)) > packages.indexOf(packageName))
+            .filter(match -> suffixes.indexOf(match.group(1)) > suffixes.indexOf(suffix))
             .forEach(match -> upwardReferences.add(file.getFileName() + " -> " + match.group()));
       }
     }

@@ -66,6 +66,7 @@ public final class LookupServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LookupServer.class);
   private static final WriteBufferWaterMark REPLY_BACKLOG =
       new WriteBufferWaterMark(128 * 1024, 256 * 1024);
+  private static final int EPHEMERAL_BIND_ATTEMPT_COUNT = 20;
 
   private final LookupSettings settings;
 
@@ -169,11 +170,7 @@ public final class LookupServer implements AutoCloseable {
                             _ -> addHandlers(channel, loops.largeValueLoop)));
               }
             });
-    Channel listener = ServerChannels.bindChannel(bootstrap, shared.endpoint.address());
-    channels.add(listener);
-    InetSocketAddress address = (InetSocketAddress) listener.localAddress();
-    startDatagrams(address);
-    return address;
+    return bindPorts(bootstrap);
   }
 
   /** Asks clients for a rising share of their lookups, unless the warm-up is disabled. */
@@ -294,21 +291,37 @@ public final class LookupServer implements AutoCloseable {
     shared.cache.close();
   }
 
-  private void startDatagrams(InetSocketAddress address) {
+  /** For port 0, the kernel chooses a free TCP port, whose UDP port another socket may have. */
+  private InetSocketAddress bindPorts(ServerBootstrap bootstrap) throws IOException {
+    int attemptCount = shared.endpoint.address().getPort() == 0 ? EPHEMERAL_BIND_ATTEMPT_COUNT : 1;
+    for (int attempt = 1; ; attempt++) {
+      Channel listener = ServerChannels.bindChannel(bootstrap, shared.endpoint.address());
+      channels.add(listener);
+      InetSocketAddress address = (InetSocketAddress) listener.localAddress();
+      try {
+        startDatagrams(address);
+        return address;
+      } catch (IOException e) {
+        if (attempt == attemptCount) {
+          String fallback =
+              "UDP port %d is unavailable (%s); lookups use TCP"
+                  .formatted(address.getPort(), e.getMessage());
+          LOGGER.warn(fallback);
+          datagramFallback = fallback;
+          return address;
+        }
+        listener.close().awaitUninterruptibly();
+      }
+    }
+  }
+
+  private void startDatagrams(InetSocketAddress address) throws IOException {
     if (!settings.datagrams()) {
       LOGGER.info("lookup.datagrams is false; lookups use TCP");
       return;
     }
-    try {
-      loops.startDatagrams(address, shared);
-      acceptsDatagrams = true;
-    } catch (IOException e) {
-      String fallback =
-          "UDP port %d is unavailable (%s); lookups use TCP"
-              .formatted(address.getPort(), e.getMessage());
-      LOGGER.warn(fallback);
-      datagramFallback = fallback;
-    }
+    loops.startDatagrams(address, shared);
+    acceptsDatagrams = true;
   }
 
   private List<String> getLoopFallbacks() {

@@ -25,6 +25,7 @@ import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.runtime.ByteSize;
+import io.flipstore.runtime.PortReservation;
 import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.disk.Disk;
@@ -40,7 +41,6 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.StandardSocketOptions;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
@@ -342,10 +342,10 @@ class DatagramLookupTest {
 
   @Test
   void servesTcpAndSaysSoIfAnotherSocketHasTheUdpPort() throws IOException {
-    DatagramChannel other = openSharingChannel();
-    other.bind(findFreeAddress());
+    InetSocketAddress sharedAddress = reserveAddress();
+    openSharingChannel().bind(sharedAddress);
 
-    startServer((InetSocketAddress) other.getLocalAddress(), LOOP_COUNT, true);
+    startServer(sharedAddress, LOOP_COUNT, true);
 
     assertThat(server.acceptsDatagrams()).isFalse();
     assertThat(server.getFallbacks()).anyMatch(message -> message.startsWith("UDP port"));
@@ -368,7 +368,7 @@ class DatagramLookupTest {
   @Test
   void bindsNoUdpPortIfDatagramsAreOff() throws IOException {
     assertThat(server.acceptsDatagrams()).isTrue();
-    startServer(findFreeAddress(), 1, false);
+    startServer(reserveAddress(), 1, false);
 
     assertThat(server.acceptsDatagrams()).isFalse();
     try (DatagramSocket other = new DatagramSocket(address)) {
@@ -433,10 +433,10 @@ class DatagramLookupTest {
     return digits;
   }
 
-  private static InetSocketAddress findFreeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
-      return (InetSocketAddress) socket.getLocalSocketAddress();
-    }
+  private InetSocketAddress reserveAddress() throws IOException {
+    PortReservation ports = PortReservation.reservePorts(1);
+    resources.push(ports::close);
+    return new InetSocketAddress(LOOPBACK, ports.getFirstPort());
   }
 
   private void startServer(InetSocketAddress listenAddress, int loopCount, boolean datagrams)

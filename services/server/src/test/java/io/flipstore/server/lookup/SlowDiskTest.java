@@ -14,6 +14,7 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.runtime.PortReservation;
 import io.flipstore.server.lookup.cache.RecordCache;
 import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.ServedVersion;
@@ -30,6 +31,7 @@ import io.flipstore.server.lookup.socket.PacketSocket;
 import io.flipstore.server.lookup.socket.PacketSockets;
 import io.flipstore.server.lookup.system.BootClock;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,6 +40,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,15 +55,17 @@ class SlowDiskTest {
   private static final TicketKeys KEYS = new TicketKeys(KEY, List.of(KEY));
 
   @TempDir Path directory;
+  @AutoClose private PortReservation ports;
+
+  @BeforeEach
+  void reservePort() throws IOException {
+    ports = PortReservation.reservePorts(1);
+  }
 
   @ParameterizedTest
   @EnumSource
   void loopWithoutOtherEventsWakesUpToSendPending(Transport transport) throws Exception {
-    InetSocketAddress address;
-    DatagramSocket clientSocket = new DatagramSocket();
-    try (DatagramSocket free = new DatagramSocket(0, LOOPBACK)) {
-      address = (InetSocketAddress) free.getLocalSocketAddress();
-    }
+    InetSocketAddress address = new InetSocketAddress(LOOPBACK, ports.getFirstPort());
     SharedState shared =
         new SharedState(
             BootClock::readNanos,
@@ -72,7 +78,7 @@ class SlowDiskTest {
     try (OpenPartition _ = servePartition(shared);
         BlockingDatagramClient client =
             new BlockingDatagramClient(
-                clientSocket,
+                new DatagramSocket(),
                 address,
                 IDENTITY,
                 new ServerCodec().issueTicket(KEY, new byte[32], LOOPBACK))) {

@@ -130,6 +130,7 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
     ZooKeeper session = openSession();
     boolean isStarted = false;
     try {
+      authenticateSession(session);
       StateStore store = new ZooKeeperStateStore(session, clusterId, peer.getCurrentEpoch());
       isStarted = true;
       return store;
@@ -179,9 +180,17 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
     String address =
         Addresses.formatAddress(
             clientAddress.getAddress().getHostAddress(), clientAddress.getPort());
-    ZooKeeper session = new ZooKeeper(address, SESSION_TIMEOUT_MILLIS, _ -> {}, config);
+    return new ZooKeeper(address, SESSION_TIMEOUT_MILLIS, _ -> {}, config);
+  }
+
+  /**
+   * Sends the credentials only after a first reply. With TLS, the reply to earlier ones can
+   * overtake that to the connect request, which closes the connection.
+   */
+  private static void authenticateSession(ZooKeeper session)
+      throws InterruptedException, KeeperException {
+    session.sync("/");
     session.addAuthInfo("digest", ZooKeeperProperties.SUPERUSER_CREDENTIALS.getBytes(UTF_8));
-    return session;
   }
 
   private ServerCnxnFactory bindClientPort(Class<? extends ServerCnxnFactory> type)

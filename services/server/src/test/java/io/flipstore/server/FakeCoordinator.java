@@ -37,6 +37,7 @@ final class FakeCoordinator {
   private final Map<Long, Long> leaseMillisByVersion = new HashMap<>();
   private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
   private final Map<Long, Instant> deadlinesByVersion = new HashMap<>();
+  private final Map<Long, Long> slackMillisByVersion = new HashMap<>();
   private Map<String, Integer> transferGroups = Map.of();
   private boolean usesTransferTurns;
   private boolean isReachable = true;
@@ -75,7 +76,7 @@ final class FakeCoordinator {
                   leaseMillisByVersion.getOrDefault(version, 600_000L),
                   downloadMillis,
                   /* isIncomplete= */ false,
-                  /* slackMillis= */ downloadMillis == null ? null : downloadMillis / 2,
+                  slackMillisByVersion.get(version),
                   /* canaryShare= */ null);
             })
             .toList();
@@ -125,8 +126,10 @@ final class FakeCoordinator {
     leaseMillisByVersion.put(version, leaseMillis);
   }
 
+  /** As with a real leader, the slack is constant while the deadline approaches. */
   synchronized void setDeadline(long version, Instant deadline) {
     deadlinesByVersion.put(version, deadline);
+    slackMillisByVersion.put(version, findDownloadMillis(version) / 2);
   }
 
   synchronized void setReachable(boolean isReachable) {

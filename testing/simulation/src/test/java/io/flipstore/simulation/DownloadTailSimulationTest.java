@@ -75,6 +75,25 @@ class DownloadTailSimulationTest {
     assertThat((double) cluster.getDownloadedBytes() / neededBytes - 1).isLessThan(1.03);
   }
 
+  @Test
+  void serversThatFinishSoonAfterASlowStartTakeOverFromASlowServer() {
+    startCluster(/* seed= */ 1, /* slowSpeed= */ 1, /* hasStalls= */ false);
+    cluster.transferBytesPerSecond = 1L << 40;
+    swapTables(1);
+    cluster.transferBytesPerSecond = SERVER_BYTES / 2;
+    cluster.scheduler.runFor(10_000);
+    startMillis = cluster.getNowMillis();
+    List<SimulatedServer> fastServers = cluster.servers.subList(1, serverCount);
+    cluster.servers.getFirst().downloadRateFactor = 0.005;
+    fastServers.forEach(server -> server.downloadRateFactor = 0);
+    cluster.scheduler.scheduleOnce(
+        12_000, () -> fastServers.forEach(server -> server.downloadRateFactor = 1));
+
+    swapTables(2);
+
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(60_000);
+  }
+
   private void measureSwap(long seed, double slowSpeed, boolean hasStalls) {
     startCluster(seed, slowSpeed, hasStalls);
     cluster.transferBytesPerSecond = 1L << 40;

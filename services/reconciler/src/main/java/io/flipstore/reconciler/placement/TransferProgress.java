@@ -75,7 +75,8 @@ public final class TransferProgress {
   }
 
   void markIdle() {
-    if (isStraggler) {
+    // The rate of a slow start or a straggler does not predict the server's next work.
+    if (isStraggler || (bytesPerSecond != null && bytesPerSecond == 0)) {
       bytesPerSecond = null;
       latestBytesPerSecond = null;
     } else if (bytesPerSecond == null && windowMillis >= MIN_RATE_MILLIS) {

@@ -6,7 +6,7 @@
 held. After a rollback, `purge --wait` instead kept such a build as "newer".
 
 **Cause.** The restore rebuilt the history from the routing and the last publish record. Every other build looked as if it had never been
-published. Most restore bugs of this round had that cause: the bucket lacked a fact, and the restore read its absence as permission.
+published. Most restore bugs found at that time had that cause: the bucket lacked a fact, and the restore read its absence as permission.
 
 **Fix and cost.** The leader now writes a snapshot of each table's settings and history, and of the list of servers, to the bucket after
 each change. The restore merges it with the last 250 publish records and the routing. A bucket of an earlier release has no snapshot, so its

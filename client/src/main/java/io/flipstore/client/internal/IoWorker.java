@@ -116,7 +116,7 @@ final class IoWorker implements ConnectionListener {
             SocketConnection::openConnection,
             new SocketNetwork(eventLoop, EmbeddedClient.TRANSPORT),
             new SplittableRandom(),
-            System.nanoTime());
+            System::nanoTime);
     dispatcher =
         new Dispatcher(
             pool, state.routing, state.counters, recorder, pendingKeyCount, System.nanoTime());

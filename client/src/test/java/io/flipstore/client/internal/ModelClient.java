@@ -81,7 +81,7 @@ final class ModelClient implements ConnectionListener {
             (endpoint, unused, nowNanos) -> new ModelConnection(endpoint),
             network,
             model.random.split(),
-            model.nowNanos);
+            () -> model.nowNanos);
     dispatcher =
         new Dispatcher(
             pool,

@@ -239,7 +239,7 @@ final class ConnectionMaintainer {
       return;
     }
     if (pool.isWithinConnectionLimit(endpoint)) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = pool.clock.getAsLong();
       pool.evictReconnect(nowNanos);
       endpoint.acquireConnection(nowNanos);
     } else {

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,11 @@ public final class ConnectionPool {
   final Connection.Factory connectionFactory;
   public final SplittableRandom random;
 
+  /**
+   * The source of every {@code nowNanos} argument. Only scheduled tasks, which get none, read it.
+   */
+  final LongSupplier clock;
+
   final EndpointDirectory directory;
   final ConnectionBudget budget;
   final TransportSelector selector;
@@ -85,7 +91,7 @@ public final class ConnectionPool {
       Connection.Factory connectionFactory,
       DatagramNetwork network,
       SplittableRandom random,
-      long nowNanos) {
+      LongSupplier clock) {
     this.state = state;
     settings = state.settings;
     unresponsiveNanos = Math.max(MIN_UNRESPONSIVE_NANOS, settings.timeout().toNanos() * 9 / 20);
@@ -94,6 +100,8 @@ public final class ConnectionPool {
     this.listener = listener;
     this.connectionFactory = connectionFactory;
     this.random = random;
+    this.clock = clock;
+    long nowNanos = clock.getAsLong();
     spareConnectionNanos = nowNanos;
     directory = new EndpointDirectory(this, random.nextLong());
     budget = new ConnectionBudget(eventLoop, () -> listener.onReadComplete());

@@ -60,7 +60,7 @@ class DroppedFlowTest {
             (opened, unusedPool, unusedNanos) -> createConnection(opened.isForLargeValues),
             /* network= */ null,
             new SplittableRandom(1),
-            /* nowNanos= */ 0);
+            /* clock= */ () -> 0);
     Endpoint endpoint = new Endpoint(ADDRESS, /* isForLargeValues= */ false, pool, 0);
     endpoint.acquireConnection(0);
     endpoint.acquireConnection(Lane.LARGE_VALUE, 0);

@@ -69,7 +69,7 @@ class LargeValueCloseTest {
         SocketConnection::openConnection,
         /* network= */ null,
         new SplittableRandom(1),
-        /* nowNanos= */ 0);
+        System::nanoTime);
   }
 
   private static int countPendingTasks(List<EventLoop> loops) {

@@ -36,7 +36,7 @@ class ServerIdMismatchTest {
           (endpoint, unusedPool, unusedNanos) -> createConnection(endpoint),
           /* network= */ null,
           new SplittableRandom(1),
-          /* nowNanos= */ 0);
+          /* clock= */ () -> 0);
   private String mainServerId = "server-0";
   private String largeValueServerId = "server-0";
 

@@ -11,9 +11,12 @@ import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,14 +69,26 @@ class FailoverTest {
 
   @Test
   void hedgesWithinZoneAndEjectsUnresponsiveServer() {
-    FlipstoreClient client =
-        cluster.connectClient(builder -> builder.minHedgeDelay(Duration.ofMillis(100)));
+    Duration hedgeDelay = Duration.ofMillis(100);
+    FlipstoreClient client = cluster.connectClient(builder -> builder.minHedgeDelay(hedgeDelay));
     cluster.waitForConnections(client);
+    Set<String> preferredKeys = recordKeys(preferred);
+    Set<String> crossZoneKeys = recordKeys(cluster.servers.get(2));
     preferred.isUnresponsive = true;
-    assertLookupsSucceed(client, 200);
+    Set<String> lateKeys = new HashSet<>();
+    for (int index = 0; index < 200; index++) {
+      String key = "key" + index;
+      long startNanos = System.nanoTime();
+      assertThat(client.get(TABLE, key).valueAsString()).isEqualTo(key + "@1");
+      long elapsedNanos = System.nanoTime() - startNanos;
+      // Only a pause that also makes server 1 miss the hedge delay justifies a hedge to zone b.
+      if (elapsedNanos >= hedgeDelay.toNanos() * (preferredKeys.contains(key) ? 2 : 1)) {
+        lateKeys.add(key);
+      }
+    }
     assertThat(client.getMetrics().hedgeCount()).isPositive();
     assertThat(preferred.lookupCount.get()).isLessThan(10);
-    assertThat(cluster.getLookupCounts().get(2)).isZero();
+    assertThat(lateKeys).containsAll(crossZoneKeys);
   }
 
   @Test
@@ -223,6 +238,17 @@ class FailoverTest {
     FlipstoreClient client = cluster.connectClient();
     cluster.waitForConnections(client);
     return client;
+  }
+
+  /** Returns a live set of the keys that {@code server} receives. */
+  private static Set<String> recordKeys(ScriptedServer server) {
+    Set<String> keys = ConcurrentHashMap.newKeySet();
+    server.lookupHandler =
+        lookup -> {
+          keys.add(lookup.key);
+          lookup.sendAnswer();
+        };
+    return keys;
   }
 
   private static void assertLookupsSucceed(FlipstoreClient client, int lookupCount) {

@@ -74,6 +74,9 @@ class VersionLifecycleTest extends ServerFixture {
       long downloadMillis = server.getLastHeartbeat().resources().downloadMillis();
       server.waitForHeartbeats(5);
       assertThat(server.getLastHeartbeat().resources().downloadMillis()).isEqualTo(downloadMillis);
+      // The report of a build can lag behind the last chunk.
+      assertThat(server.getReport(large).partialBytes())
+          .isEqualTo(server.readMetric("staged_bytes_total") - small.getSizeBytes());
     });
     long pausedAtBytes = server.getReport(large).partialBytes();
 

@@ -18,6 +18,7 @@ import io.flipstore.input.reader.FileSource;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.junit.jupiter.api.Test;
@@ -200,6 +202,113 @@ class LakehouseInputsTest {
         .hasMessageContaining("has 2 data files in its log, but 3 in its checksum file");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,3,true", "0,3,false", "1,1,false", "2,1,false", "4,1,true", "4,1,false"})
+  void deltaCommitThatLacksAnyNumberOfFileActionsFailsTheRead(
+      int version, int minLineCount, boolean hasVersionChecksums) throws IOException {
+    Path table = extractFiles("delta_deletes");
+    if (!hasVersionChecksums) {
+      deleteVersionChecksums(table);
+    }
+    SnapshotSelection selection = new SnapshotSelection(Integer.toString(version), false);
+    assertThat(readTable(table.toString(), selection).records()).isNotEmpty();
+    Path commit = getCommit(table, version);
+    List<String> lines = Files.readAllLines(commit);
+    assertThat(lines).hasSizeGreaterThan(minLineCount);
+
+    for (int lineCount = minLineCount; lineCount < lines.size(); lineCount++) {
+      Files.write(commit, lines.subList(0, lineCount));
+      for (String input : List.of(table.toString(), uploadTable(table))) {
+        assertThatThrownBy(() -> readTable(input, selection))
+            .hasMessageFindingMatch(
+                "adds the file twice|"
+                    + (hasVersionChecksums ? "checksum file" : "operationMetrics"));
+      }
+    }
+  }
+
+  @Test
+  void truncatedDeltaCommitFailsTheChecksumOfAnEarlierVersion() throws IOException {
+    Path table = extractFiles("delta_by_id");
+    Files.delete(table.resolve("_delta_log/%020d.crc".formatted(2)));
+    assertThat(readTable(table).records()).hasSize(10);
+    List<String> lines = Files.readAllLines(getCommit(table, 0));
+    Files.write(getCommit(table, 0), lines.subList(1, lines.size() - 1));
+
+    assertThatThrownBy(() -> readTable(table)).hasMessageContaining("version 1 has 1 data files");
+  }
+
+  @Test
+  void truncatedDeltaCommitWithUnchangedTotalsFailsTheRead() throws IOException {
+    Path table = extractFiles("delta_variant");
+    Files.copy(
+        table.resolve("_delta_log/%020d.crc".formatted(0)),
+        table.resolve("_delta_log/%020d.crc".formatted(1)));
+    Files.writeString(
+        getCommit(table, 1),
+        """
+        {"commitInfo":{"operationMetrics":{"num_added_files":1,"num_removed_files":1}}}
+        """);
+
+    assertThatThrownBy(() -> readTable(table)).hasMessageContaining("operationMetrics");
+  }
+
+  @Test
+  void deletionVectorWithoutItsRemoveActionFailsTheRead() throws IOException {
+    Path table = extractFiles("delta_deletes");
+    deleteVersionChecksums(table);
+    Files.write(getCommit(table, 4), Files.readAllLines(getCommit(table, 4)).subList(1, 2));
+
+    assertThatThrownBy(() -> readTable(table)).hasMessageContaining("adds the file twice");
+  }
+
+  @Test
+  void deltaMetricsMayCountAFileWithoutRows() throws IOException {
+    Path table = extractFiles("delta_by_id");
+    deleteVersionChecksums(table);
+    String content = Files.readString(getCommit(table, 0));
+    assertThat(content).contains("\"numFiles\":\"2\"");
+    Files.writeString(
+        getCommit(table, 0), content.replace("\"numFiles\":\"2\"", "\"numFiles\":\"3\""));
+
+    assertThat(readTable(table).records()).hasSize(10);
+  }
+
+  @Test
+  void truncatedDeltaCommitFailsItsHadoopChecksum() throws IOException {
+    Path table = extractFiles("delta_by_id");
+    deleteVersionChecksums(table);
+    Path commit = getCommit(table, 2);
+    byte[] content = Files.readAllBytes(commit);
+    ByteBuffer checksums = ByteBuffer.allocate(8 + 4 * Math.ceilDiv(content.length, 512));
+    checksums.put("crc\0".getBytes(UTF_8)).putInt(512);
+    for (int offset = 0; offset < content.length; offset += 512) {
+      CRC32 checksum = new CRC32();
+      checksum.update(content, offset, Math.min(512, content.length - offset));
+      checksums.putInt((int) checksum.getValue());
+    }
+    Files.write(commit.resolveSibling("." + commit.getFileName() + ".crc"), checksums.array());
+    assertThat(readTable(table).records()).hasSize(10);
+
+    Files.write(commit, Files.readAllLines(commit).subList(0, 1));
+
+    for (String input : List.of(table.toString(), uploadTable(table))) {
+      assertThatThrownBy(() -> readTable(input, SnapshotSelection.CURRENT))
+          .hasMessageContaining("does not match Hadoop's checksum file");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The remaining lines are a valid commit, and no other file describes it")
+  void truncatedDeltaCommitWithoutChecksumsAndMetricsFailsTheRead() throws IOException {
+    Path table = extractFiles("delta_by_id");
+    deleteVersionChecksums(table);
+    List<String> lines = Files.readAllLines(getCommit(table, 0));
+    Files.write(getCommit(table, 0), lines.subList(1, lines.size() - 1));
+
+    assertThatThrownBy(() -> readTable(table)).isInstanceOf(InputException.class);
+  }
+
   @Test
   void copiedTableIsFoundThroughDotSegments() throws IOException {
     Path table = extractFiles("iceberg_imported");
@@ -261,6 +370,18 @@ class LakehouseInputsTest {
         List.of(
             export.toString(), export + "/delta_by_id.parquet", uploadTable(export), "absent")) {
       assertThat(openTable(input, SnapshotSelection.CURRENT, InputSettings.DEFAULTS)).isEmpty();
+    }
+  }
+
+  private static Path getCommit(Path table, int version) {
+    return table.resolve("_delta_log/%020d.json".formatted(version));
+  }
+
+  private static void deleteVersionChecksums(Path table) throws IOException {
+    for (Path file : listFiles(table.resolve("_delta_log"))) {
+      if (file.toString().endsWith(".crc")) {
+        Files.delete(file);
+      }
     }
   }
 

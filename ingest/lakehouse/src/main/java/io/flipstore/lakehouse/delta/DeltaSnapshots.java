@@ -7,7 +7,6 @@ import io.delta.kernel.data.Row;
 import io.delta.kernel.internal.InternalScanFileUtils;
 import io.delta.kernel.internal.SnapshotImpl;
 import io.delta.kernel.internal.actions.DeletionVectorDescriptor;
-import io.delta.kernel.internal.checksum.CRCInfo;
 import io.delta.kernel.internal.deletionvectors.DeletionVectorUtils;
 import io.delta.kernel.internal.util.ColumnMapping;
 import io.delta.kernel.internal.util.ColumnMapping.ColumnMappingMode;
@@ -27,7 +26,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -63,36 +61,22 @@ public final class DeltaSnapshots {
     }
     DeltaEngine engine = new DeltaEngine(storage);
     DeltaSnapshots reader = new DeltaSnapshots(engine, builder.build(engine));
-    List<TableFile> files = reader.listFiles();
-    reader.checkLogComplete(location, files.size());
+    LogChecker.FileTotals totals = new LogChecker.FileTotals();
+    List<TableFile> files = reader.listFiles(totals);
+    new LogChecker(engine, location).checkLog((SnapshotImpl) reader.snapshot, totals);
     return new TableSnapshot(
         new InputSnapshot("delta", location, Long.toString(reader.snapshot.getVersion())),
         reader.schema,
         files);
   }
 
-  /** A commit has no end marker, so Kernel reads a truncated one as having fewer actions. */
-  private void checkLogComplete(String location, int fileCount) throws InputException {
-    SnapshotImpl internals = (SnapshotImpl) snapshot;
-    for (FileStatus commit : internals.getLogSegment().getDeltas()) {
-      if (commit.getSize() == 0) {
-        throw new InputException(commit.getPath() + ": the commit is empty, so the log is damaged");
-      }
-    }
-    Optional<CRCInfo> checksum = internals.getCurrentCrcInfo();
-    if (checksum.isPresent() && checksum.get().getNumFiles() != fileCount) {
-      throw new InputException(
-          "%s: version %d has %d data files in its log, but %d in its checksum file, so one of them is damaged"
-              .formatted(location, snapshot.getVersion(), fileCount, checksum.get().getNumFiles()));
-    }
-  }
-
-  private List<TableFile> listFiles() throws IOException {
+  private List<TableFile> listFiles(LogChecker.FileTotals totals) throws IOException {
     List<TableFile> files = new ArrayList<>();
     try (CloseableIterator<Row> scanFiles =
         Utils.intoRows(snapshot.getScanBuilder().build().getScanFiles(engine))) {
       while (scanFiles.hasNext()) {
         Row scanFile = scanFiles.next();
+        totals.addFile(scanFile);
         FileStatus status = InternalScanFileUtils.getAddFileStatus(scanFile);
         files.add(
             new TableFile(

@@ -24,6 +24,12 @@ public record MonthlyCost(
   /** The builder's reads of a base file's footer, index and content, and the publish's HEAD. */
   private static final int BUILD_READS_PER_FILE = 4;
 
+  /**
+   * The leader's reads every 3 s: 8 publish records, 2 markers twice, and the snapshots of the
+   * servers and of one table.
+   */
+  private static final double LEADER_READS_PER_HOUR = (8 + 2 * 2 + 2) * 3600.0 / 3;
+
   public static MonthlyCost computeCost(SizingInput input, FleetSizing sizing, Prices prices) {
     Workload workload = input.workload();
     double bytesPerBuild = sizing.perDay().bucketUploadBytes() / workload.rebuildsPerDay();
@@ -40,7 +46,8 @@ public record MonthlyCost(
             * DAYS_PER_MONTH;
     double writeCount = fileCount * (workload.computeDownloadFraction() < 1 ? 2 : 1);
     double readCount =
-        fileCount * (BUILD_READS_PER_FILE + (double) input.zoneCount() * input.groupsPerZone());
+        fileCount * (BUILD_READS_PER_FILE + (double) input.zoneCount() * input.groupsPerZone())
+            + LEADER_READS_PER_HOUR * HOURS_PER_MONTH;
 
     double servers = roundAmount(sizing.serverCount() * HOURS_PER_MONTH * prices.perServerHour());
     double storage =

@@ -47,12 +47,13 @@ class PlanCommandTest {
     assertThat(cost.get("servers").asDouble()).isEqualTo(200 * 730 * 0.5);
     // Five builds of 20,500 GB.
     assertThat(cost.get("storage").asDouble()).isEqualTo(2_050);
-    // 60.83 builds of 610,948 files, each with one write and seven reads.
-    assertThat(cost.get("requests").asDouble()).isEqualTo(445.99);
+    // 60.83 builds of 610,948 files, each with one write and seven reads. The leader adds
+    // 12,264,000 reads.
+    assertThat(cost.get("requests").asDouble()).isEqualTo(458.26);
     // 570.24 GB on each of 30.42 days.
     assertThat(cost.get("cross_zone").asDouble()).isEqualTo(346.9);
     assertThat(runPlan(FULL_SWAP + prices)).isZero();
-    assertThat(output.toString()).containsPattern("Total +75,842.89 +75,954.39");
+    assertThat(output.toString()).containsPattern("Total +75,855.16 +75,966.65");
   }
 
   @Test

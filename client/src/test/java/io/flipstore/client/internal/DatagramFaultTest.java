@@ -147,6 +147,17 @@ class DatagramFaultTest {
   }
 
   @Test
+  void serverThatRefusesTheTokenIsNoFallbackServer() {
+    QueueingModel model = createModel(3, 1);
+    model.servers.forEach(server -> server.refusesTokenOfTicket = true);
+
+    model.runLoad(LOAD, 1, 2);
+
+    assertThat(model.clients.get(0).pool.datagramServerCount).isLessThan(model.servers.size());
+    assertThat(model.clients.get(0).pool.fallbackServerCount).isZero();
+  }
+
+  @Test
   void returnsQuicklyToManyServersThatLackedTheKey() {
     QueueingModel model = createModel(30, 1);
     TicketKeys unaccepted = new TicketKeys(model.firstTicketKeys.current(), List.of());

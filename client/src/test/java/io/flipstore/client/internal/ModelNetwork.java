@@ -7,6 +7,7 @@ import io.flipstore.protocol.datagram.ServerCodec;
 import io.flipstore.protocol.datagram.TicketClaims;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.wire.AnswerDetails;
+import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -129,6 +130,12 @@ final class ModelNetwork implements DatagramNetwork {
       return;
     }
     long counter = Datagrams.getCounter(request);
+    if (server.refusesTokenOfTicket) {
+      ErrorReply error = new ErrorReply(ErrorCode.UNAUTHENTICATED, 0, 0, "");
+      sendReply(
+          server, session, counter, out -> error.writeFrame(out, Frames.CONNECTION_REQUEST_ID));
+      return;
+    }
     ModelServer.PendingSignal pending =
         server.createPendingSignal(() -> sendReply(server, session, counter, FrameType.PENDING, 0));
     for (ByteBuf frame : frames) {

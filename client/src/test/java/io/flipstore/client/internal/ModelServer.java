@@ -62,6 +62,7 @@ final class ModelServer {
   boolean isKilled;
 
   boolean blocksDatagrams;
+  boolean refusesTokenOfTicket;
   boolean isDraining;
 
   /** Whether its datagrams state a lease, without which clients cache nothing. */

@@ -254,9 +254,13 @@ public final class ConnectionPool {
                 .count();
     selector.maintainTransport(nowNanos);
     directory.getGroups().forEach(group -> group.pingIfDown(random, nowNanos));
-    int unusableCount = selector.listUnusableLinks().size();
-    datagramServerCount = selector.getLinkCount() - unusableCount;
-    fallbackServerCount = selector.isDeciding() ? 0 : unusableCount;
+    List<DatagramLink> unusableLinks = selector.listUnusableLinks();
+    datagramServerCount = selector.getLinkCount() - unusableLinks.size();
+    // A server that has refused the token did so in a datagram, so UDP is not blocked.
+    fallbackServerCount =
+        selector.isDeciding()
+            ? 0
+            : (int) unusableLinks.stream().filter(link -> !link.isTicketRefused()).count();
     for (Endpoint endpoint : listActiveEndpoints()) {
       endpoint.maintainer.maintainConnection(nowNanos);
       establishedCount += endpoint.isEstablished() ? 1 : 0;

@@ -58,15 +58,16 @@ public final class FeatureLevel {
                     .map(server -> server.id))
             .toList();
     if (!olderIds.isEmpty()) {
-      throw new AdminException(
-          AdminException.Code.REJECTED,
+      String reason =
           "%s needs feature level %d, but %d of the coordinators and servers have not reported that they support it: %s%s. Upgrade and start them, or decommission servers that are gone"
               .formatted(
                   feature.getDescription(),
                   level,
                   olderIds.size(),
                   String.join(", ", olderIds.stream().limit(MAX_NAMED_PROCESS_COUNT).toList()),
-                  olderIds.size() > MAX_NAMED_PROCESS_COUNT ? " and others" : ""));
+                  olderIds.size() > MAX_NAMED_PROCESS_COUNT ? " and others" : "");
+      cluster.events.addWarning("Refused to raise the feature level. %s", reason);
+      throw new AdminException(AdminException.Code.REJECTED, reason);
     }
     record = record.raiseTo(level);
     cluster.events.addInfo(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.flipstore.adminapi.Feature;
 import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.List;
@@ -25,6 +26,17 @@ class FeatureLevelScenarioTest extends ScenarioFixture {
 
     getReconciler().decommissionServer(older.id);
     raiseLevel();
+  }
+
+  @Test
+  void statusShowsARefusedRaise() {
+    SimulatedServer older = downgradeServer();
+    assertRefusal(older.id);
+
+    ClusterEvent event = getReconciler().getStatus().events().getLast();
+
+    assertThat(event.isWarning()).isTrue();
+    assertThat(event.message()).contains("Refused to raise the feature level", older.id);
   }
 
   @Test

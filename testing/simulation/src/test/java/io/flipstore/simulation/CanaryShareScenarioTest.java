@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The leader's shares and the servers' real samples together, in a group of 50 servers. The ranks
@@ -70,6 +71,14 @@ class CanaryShareScenarioTest extends ScenarioFixture {
 
     assertThat(status.outcome()).isEqualTo(SwapOutcome.LIVE);
     assertThat(countConnections()).isBetween(1L, GROUP_SIZE * GROUP_SIZE / 2L);
+  }
+
+  @Test
+  @ExpectedToFail("Enough hits for a verdict need the keys of nearly all peers")
+  void reseededBuildWithAHitRateOfOnePercentUsesAPartOfTheConnections() {
+    swapUnderTraffic("RESEEDED", 20_000, 100, 100);
+
+    assertThat(countConnections()).isLessThan(GROUP_SIZE * GROUP_SIZE / 2L);
   }
 
   @ParameterizedTest

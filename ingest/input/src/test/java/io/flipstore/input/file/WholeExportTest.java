@@ -148,6 +148,15 @@ class WholeExportTest {
   }
 
   @Test
+  @ExpectedToFail("It looks like a table whose job overwrites only the changed partitions")
+  void refusesPartitionDirectoryOfAnEarlierExport() throws IOException {
+    createFiles(yesterday, "a/region=north/data_0.csv", "a/region=south/data_0.csv");
+    createFiles(today, "a/region=north/data_0.csv", "a/_SUCCESS");
+
+    assertRefused("a", "region=south");
+  }
+
+  @Test
   @ExpectedToFail("Names with different hashes form no series")
   void refusesGapInCountedSeriesWithHashes() throws IOException {
     createFiles(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.adminapi.heartbeat.CanaryShare;
+import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.DistinctKeySample;
 import java.nio.ByteBuffer;
@@ -116,6 +117,20 @@ class KeyComparisonTest {
 
     // The new version has 60% of the lookups and 91% of the keys.
     assertThat(getHitRate()).isGreaterThan(0.58);
+  }
+
+  @Test
+  @ExpectedToFail("One batch has the weight of all its keys")
+  void singleBatchOfRemovedKeysKeepsTheHitRateAboveTheDefaultMinimum() {
+    for (int round = 0; round < 60; round++) {
+      requestKeys(10_000 + 8 * round, 8);
+      if (round == 30) {
+        requestKeys(0, 5_000);
+      }
+      runRound(key -> key < 10_000 ? ProbeResult.ABSENT : ProbeResult.PRESENT);
+    }
+
+    assertThat(getHitRate()).isGreaterThan(TablePolicy.DEFAULTS.minHitRateRatio());
   }
 
   @Test

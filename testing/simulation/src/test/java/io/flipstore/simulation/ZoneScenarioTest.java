@@ -42,6 +42,16 @@ class ZoneScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void newZoneReportsNoLackOfDiskSpaceWhileItsServersJoin() {
+    for (int index = 0; index < 5; index++) {
+      cluster.addServer("d");
+      cluster.scheduler.runFor(1_000);
+    }
+
+    assertThat(findZone("d").waitReason()).isEqualTo("waiting for servers to finish joining");
+  }
+
+  @Test
   void newZoneBecomesActiveOnceItCoversEveryTable() {
     cluster.waitForOutcome("large", cluster.startSwap("large", createLargeBuild(30)));
     cluster.addServers(List.of("d"), 2);

@@ -136,7 +136,9 @@ public final class ZoneLifecycle {
         }
         Coverage coverage = new Coverage(cluster, version, zone);
         if (!coverage.isPlaced()) {
-          return "no replica group has disk space for " + version + " yet";
+          return cluster.fleet.isSettled(cluster.nowMillis, cluster.settings.settleTime())
+              ? "no replica group has disk space for " + version + " yet"
+              : "waiting for servers to finish joining";
         }
         if (version.getState() == VersionState.ACTIVE && !coverage.isComplete()) {
           return "it has %d of %d partitions of %s"

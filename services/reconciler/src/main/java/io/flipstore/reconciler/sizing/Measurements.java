@@ -5,7 +5,10 @@ package io.flipstore.reconciler.sizing;
  * That table and "The model" in docs/reference/sizing.md must change with them.
  */
 public final class Measurements {
-  /** The default of {@link ServerCapacity#lookupsPerSecond()}: about one core without a cache. */
+  /**
+   * The default of {@link ServerCapacity#lookupsPerSecond()}: half of the rate at which a four-core
+   * server began to fail lookups over a network.
+   */
   public static final long LOOKUPS_PER_SECOND = 30_000;
 
   /** The default of {@link ServerCapacity#downloadBytesPerSecond()}. */

@@ -88,7 +88,7 @@ final class PlanCommand implements Callable<Integer> {
       defaultValue = "" + Measurements.LOOKUPS_PER_SECOND,
       converter = CountConverter.class,
       description =
-          "Most lookups per second for one server. The default is about half of the lowest measured rate of one core that reads from disk.")
+          "Most lookups per second for one server. The default is about half of the measured limit of a four-core server.")
   private Long serverRate;
 
   @Option(

@@ -65,6 +65,11 @@ class FaultSimulationTest {
   }
 
   @Test
+  void deadlineOfARollbackRunsFromThePublishOfACancelledSuppression() {
+    assertThat(new FaultSimulation().apply(2_453_584)).isEmpty();
+  }
+
+  @Test
   void rollbackAfterARestoreKeepsAVersionThatWentLiveWithoutItsServers() {
     assertThat(new FaultSimulation().apply(4_966_323)).isEmpty();
   }

@@ -176,7 +176,8 @@ final class RollbackInvariantChecker {
       isJustified =
           isRetried(table, version)
               || isOutOfTime(table, activated)
-              || sharesBuild(version, activated.getFirst());
+              || sharesBuild(version, activated.getFirst())
+              || isCancelledSuppressionOutOfTime(table, activated.getFirst());
     }
 
     if (!isJustified) {
@@ -221,8 +222,22 @@ final class RollbackInvariantChecker {
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);
-    long publishMillis =
-        publishMillisByTable.get(table.name()).higherEntry(servedNumber).getValue();
+    return hasHalfDeadlineElapsed(
+        publishMillisByTable.get(table.name()).higherEntry(servedNumber).getValue());
+  }
+
+  /**
+   * A zone that has not flipped to a cancelled suppression keeps the previous version, whose
+   * deadline runs from the publish of that suppression.
+   */
+  private boolean isCancelledSuppressionOutOfTime(TableRecord table, VersionRecord version) {
+    return version.publication().kind() == VersionKind.SUPPRESSION
+        && version.outcome() == SwapOutcome.ROLLED_BACK
+        && table.activeVersions().values().stream().anyMatch(number -> number < getNumber(version))
+        && hasHalfDeadlineElapsed(publishMillisByTable.get(table.name()).get(getNumber(version)));
+  }
+
+  private boolean hasHalfDeadlineElapsed(long publishMillis) {
     return cluster.getNowMillis() - publishMillis > cluster.settings.deadline().toMillis() / 2;
   }
 

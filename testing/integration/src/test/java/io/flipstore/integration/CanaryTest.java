@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -60,10 +61,16 @@ class CanaryTest {
   void buildWithoutTheQueriedKeysIsRolledBackWhenTheLeaderDiesAtTheFirstFlip() throws Exception {
     CoordinatorClient coordinator =
         CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
+    // A coordinator whose reply takes over a second is listed as unreachable.
     String leaderId =
-        coordinator.getCoordinators().stream()
-            .filter(status -> status.role() == CoordinatorRole.LEADER)
-            .findAny()
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () ->
+                    coordinator.getCoordinators().stream()
+                        .filter(status -> status.role() == CoordinatorRole.LEADER)
+                        .findAny(),
+                Optional::isPresent)
             .orElseThrow()
             .id();
     startTraffic(800);

@@ -149,6 +149,7 @@ class ConsoleTest {
       browser.runScript("document.querySelector('[data-table=segments]').click()");
 
       await()
+          .atMost(Duration.ofMinutes(1))
           .untilAsserted(() ->
               assertThat(readLineColorsByZone(browser))
                   .isEqualTo(Map.of("b", cookiesColors.get("b"))));

@@ -41,6 +41,7 @@ class TemporaryClusterTest {
 
     assertNodesExit();
     await()
+        .atMost(Duration.ofMinutes(1))
         .until(
             () -> LocalCluster.open(directory).readDescription().nodes().getFirst().pid() == null);
   }

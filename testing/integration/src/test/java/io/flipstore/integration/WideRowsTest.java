@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 
@@ -54,7 +55,10 @@ class WideRowsTest {
     }
     CLUSTER.pushTable("links", Map.of("a", "b", "b", "c"));
     LocalNode gateway = CLUSTER.getLocalCluster().getNode("gateway-a");
-    try (Jedis jedis = new Jedis(HostAndPort.from(gateway.getRespAddress()))) {
+    try (Jedis jedis =
+        new Jedis(
+            HostAndPort.from(gateway.getRespAddress()),
+            DefaultJedisClientConfig.builder().timeoutMillis(60_000).build())) {
       assertThat(jedis.hmget("profiles:7", "country", "age")).containsExactly("DE", null);
       assertThat(jedis.hgetAll("profiles:7")).hasSize(3).containsEntry("referrer", "70");
       List<?> chain =

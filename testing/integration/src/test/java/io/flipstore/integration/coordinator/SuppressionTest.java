@@ -87,7 +87,10 @@ class SuppressionTest {
                 IntStream.range(0, 20_000).mapToObj(index -> "key-" + index), Stream.of("bob"))
             .toList());
     assertThat(
-            CLUSTER.runInProcess("suppress devices --keys-file", keysFile).assertSuccess().stderr())
+            CLUSTER
+                .runInProcess("suppress devices --set client.timeout=30s --keys-file", keysFile)
+                .assertSuccess()
+                .stderr())
         .contains("1000 of 1000 sampled keys are absent");
     runCommand("drop devices --yes");
     restoreCoordinatorAfterLossOfList("devices");

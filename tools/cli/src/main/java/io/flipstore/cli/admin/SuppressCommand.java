@@ -2,8 +2,10 @@ package io.flipstore.cli.admin;
 
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
+import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.factory.ClientFactory;
 import io.flipstore.gateway.ClientConfigurations;
+import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.Errors;
 import java.util.List;
@@ -29,11 +31,7 @@ final class SuppressCommand extends SuppressionCommand {
         IntStream.range(0, sampleSize)
             .mapToObj(index -> keys.get((int) ((long) index * keys.size() / sampleSize)))
             .toList();
-    List<String> overrides = List.of("client.warm_up=false", "client.timeout=2s");
-    try (FlipstoreClient client =
-        ClientFactory.connect(
-            ClientConfigurations.createSettings(
-                config.loadConfiguration().withOverrides(overrides), null))) {
+    try (FlipstoreClient client = ClientFactory.connect(loadClientSettings())) {
       long absentCount =
           client.getAll(table.getName(), sample).stream()
               .filter(result -> !result.isPresent())
@@ -49,5 +47,13 @@ final class SuppressCommand extends SuppressionCommand {
     } catch (FlipstoreException | ConfigurationException | IllegalArgumentException e) {
       output.printProgress("Cannot check that the table has the keys: " + Errors.describe(e));
     }
+  }
+
+  private ClientSettings loadClientSettings() {
+    Configuration configuration = config.loadConfiguration();
+    String timeout = configuration.findValue("client.timeout", String.class).orElse("2s");
+    return ClientConfigurations.createSettings(
+        configuration.withOverrides(List.of("client.warm_up=false", "client.timeout=" + timeout)),
+        null);
   }
 }

@@ -46,3 +46,30 @@ Four seeded scenarios, with identical results in every variant, took this much C
 | The last, with compact object headers | 23.2 |
 
 The profile `model-tests` uses huge pages and the parallel collector. Other tests keep G1, because they depend on short pauses.
+
+## Chance failures
+
+One failed test refuses a release, so a model read every integration test and CI scenario for races, and ran a selection on three cores at two to five times CI's load.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| `swap-under-large-batches` is bound by the CPU, and more so than in 0.4.0 | See below | The runner reserves eight cores for it, and CI starts it last. Its timeout, load and checks are the same |
+| `SuppressionTest` needed a new client to read 1,000 keys within the 2 s of `suppress` | Reading | The command takes `client.timeout` from the configuration, and the test sets 30 s |
+| `WideRowsTest` had Jedis's timeout of 2 s, `CanaryTest` one probe of 1 s for the leader, and `ConsoleTest` and `TemporaryClusterTest` a wait of 10 s | Reading | One minute, like the other steps that are not about timing |
+| `ServerOutageTest`'s automatic rollback has 1.84 s until the leases end | It took 0.08 to 0.15 s in five runs at CI's load. With three clusters and a browser on three cores it took 1.4 and 1.6 s, and lookups failed in both runs | None. The margin is an eighth of the deadline, as in 0.4.0 |
+
+**Large batches.** The table has the latency of the 5,000-key batches, whose timeout is 5 s. Each latency is from one run, and those of the scenario alone were taken under a profiler.
+
+| Machine | Release | Median | Highest | Failed runs |
+|---|---|---|---|---|
+| CI, on 32 cores | This | | 0.54 s, in the slow log | 0 of 1 |
+| Three cores, alone | 0.4.0 | 0.20 s | 1.4 s | 0 of 1 |
+| | This | 0.78 s | 4.1 s | 0 of 2 |
+| Three cores, beside one more scenario | 0.4.0 | 0.43 s | 2.7 s | 0 of 3 |
+| | This | 1.78 s | Timeout | 3 of 3 |
+
+The client's I/O threads used about 19 µs per key, against 8.5 µs in 0.4.0. The scenario has no TLS, so 0.4.0 encrypts nothing, but every datagram is sealed.
+The scenarios' JVMs stop at the C1 compiler, which has no AES-GCM intrinsics, and AES-GCM had a fifth of the callers' profile. The rest of the difference was not isolated.
+
+**Suspected, and not confirmed.** With a server paused for up to 400 ms about once a second, 600 clients lost no final report at `close()`, 80 clients sent all of their 500 lookups as datagrams,
+and 100 outputs of `get --explain` were consistent. All 22 builds of `damage-patches` had eight patches, under 11 random hash seeds, where the scenario needs five.

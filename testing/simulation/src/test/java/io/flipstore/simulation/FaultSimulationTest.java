@@ -80,6 +80,11 @@ class FaultSimulationTest {
   }
 
   @Test
+  void lostZoneIsRemovedOnceALostDowngradedServerIsDecommissioned() {
+    assertThat(new FaultSimulation().apply(2_859_961)).isEmpty();
+  }
+
+  @Test
   void decommissionStopsEveryProcessOfTheServer() {
     assertThat(new FaultSimulation().apply(4_908_996)).isEmpty();
   }

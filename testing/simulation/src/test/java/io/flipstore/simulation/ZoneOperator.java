@@ -5,6 +5,7 @@ import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.adminapi.status.ZoneState;
 import io.flipstore.adminapi.status.ZoneStatus;
+import io.flipstore.reconciler.state.ServerRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -89,9 +90,23 @@ final class ZoneOperator {
       if (waitedMillis > 3 * cluster.settings.deadline().toMillis()) {
         throw Invariant.LIVENESS.createViolation("the zones stay at " + getZones(_ -> true));
       }
+      if (waitedMillis == cluster.settings.deadline().toMillis()) {
+        decommissionLostDowngradedServers();
+      }
       getZones(zone -> !zone.isReachable()).forEach(zone -> removeZone(zone.name()));
       cluster.scheduler.runFor(2_000);
     }
+  }
+
+  /** A removal needs feature level 1, and its refusal tells the operator to do this. */
+  private void decommissionLostDowngradedServers() {
+    cluster.committedState.servers().stream()
+        .filter(record -> record.capabilities().maxFeatureLevel() == 0)
+        .map(ServerRecord::id)
+        .filter(getServerIds()::contains)
+        .filter(
+            id -> cluster.servers.stream().noneMatch(server -> server.id.equals(id) && server.isUp))
+        .forEach(cluster.getReconciler()::decommissionServer);
   }
 
   private List<ZoneStatus> getZones(Predicate<ZoneStatus> filter) {

@@ -36,3 +36,25 @@ found about one violation in 100,000 seeds, each needing several overlapping fau
 which is wrong across a `decommission`; it now requires interleaved acceptances of two processes. The coverage
 check counted a finished download whose report had reached no leader as a serving replica; it now counts only
 replicas that the routing lists as ready. The removal tests for both invariants still fail as they should.
+
+## 100,000 new seeds on 3e10c055
+
+Three cores ran them in 55 minutes, beside other tests for part of that time: about 600 seeds per core-minute. A seed now costs 100 ms, and most in the ranges with suppressions.
+
+| First seed | Seeds | Events beside the common faults | Failed |
+|---|---|---|---|
+| 2,420,000 | 40,000 | Suppressions. Some have a dataset, fleet splits, bad builds and delayed commands, or zone changes | 2,453,584 |
+| 2,820,000 | 40,000 | Zones that join, leave and are replaced, and downgrades. Some have a dataset, fleet splits or the commands | 2,859,961 |
+| 3,870,000 | 5,000 | Bad builds and delayed commands | |
+| 7,700,000 | 5,000 | Patches | |
+| 17,700,000 | 5,000 | A dataset | |
+| 107,700,000 | 5,000 | Restores from the bucket of 0.3.0 | |
+
+No seed broke P1 to P4. Both failures were errors of the simulation, and both seeds are now in `FaultSimulationTest`. Only they, and some of the committed seeds, ran again after the corrections.
+
+- **2,453,584.** A zone never flipped to a suppression, which an operator's rollback then cancelled. All zones became unreachable, and the leader gave up the rollback 10 s before that zone's leases ended, and published the served build again.
+  The checker counted the deadline from the rollback, because it knew only publishes and restores as cancelled. It now counts from the suppression while a zone is below it, with the same bound.
+- **2,859,961.** A server was downgraded and then lost. The leader refused to remove another zone, since that raises the feature level, and named the server to decommission. The simulated operator only repeated the removal.
+  It now decommissions such servers after one deadline. The time limit and the required final state are unchanged.
+
+**Not covered.** These zones start with at most four servers, so the seeds do not test the rule for a shared slow start, which needs nine. A review found [a bug in it](bugs/slow-start-left-a-rate-of-zero.md).

@@ -53,7 +53,7 @@ One failed test refuses a release, so a model read every integration test and CI
 
 | Finding | Evidence | Change |
 |---|---|---|
-| `swap-under-large-batches` is bound by the CPU, and more so than in 0.4.0 | See below | The runner reserves eight cores for it, and CI starts it last. Its timeout, load and checks are the same |
+| `swap-under-large-batches` is bound by the CPU, and more so than in 0.4.0 | See below | None. Commit 7cebb2b5 reserved eight cores for it, and was reverted: the reviewer found that this hid a real cost, and the test was not wrong |
 | `SuppressionTest` needed a new client to read 1,000 keys within the 2 s of `suppress` | Reading | The command takes `client.timeout` from the configuration, and the test sets 30 s |
 | `WideRowsTest` had Jedis's timeout of 2 s, `CanaryTest` one probe of 1 s for the leader, and `ConsoleTest` and `TemporaryClusterTest` a wait of 10 s | Reading | One minute, like the other steps that are not about timing |
 | `ServerOutageTest`'s automatic rollback has 1.84 s until the leases end | It took 0.08 to 0.15 s in five runs at CI's load. With three clusters and a browser on three cores it took 1.4 and 1.6 s, and lookups failed in both runs | None. The margin is an eighth of the deadline, as in 0.4.0 |

@@ -140,12 +140,7 @@ public final class PromiseCheck implements Callable<Integer> {
     long startNanos = System.nanoTime();
     for (ScenarioDefinition scenario : scenarios) {
       // The scenario's own process and one command run beside the nodes.
-      int processCount =
-          Math.min(
-              maxProcessCount,
-              scenario.getShape().getNodeCount()
-                  + 2
-                  + PROCESSES_PER_CORE * scenario.getOptions().reservedCoreCount());
+      int processCount = Math.min(maxProcessCount, scenario.getShape().getNodeCount() + 2);
       if (scenario.getOptions().isUpgrade() && oldInstallationDirectory == null) {
         System.out.println("SKIP " + scenario.getName() + ": needs --old-installation");
       } else {

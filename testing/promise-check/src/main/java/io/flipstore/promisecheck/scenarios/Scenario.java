@@ -48,10 +48,4 @@ public @interface Scenario {
 
   /** Whether the scenario takes several minutes, and so starts first. */
   boolean isLong() default false;
-
-  /**
-   * Cores that the runner keeps free of other scenarios, for a load that is bound by the CPU. See
-   * journal/ci-stages.md.
-   */
-  int reservedCoreCount() default 0;
 }

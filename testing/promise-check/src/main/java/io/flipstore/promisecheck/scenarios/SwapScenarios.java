@@ -50,7 +50,7 @@ record SwapScenarios(Cluster cluster, Operator operator, Load load) {
     load.expectServed(FOURTH);
   }
 
-  @Scenario(groupsPerZone = 2, reservedCoreCount = 8)
+  @Scenario(groupsPerZone = 2)
   void swapUnderLargeBatches() {
     load.getCallers().setBatchKeyCount(5000);
     operator.completeSwap(SECOND);

@@ -275,6 +275,22 @@ class LakehouseInputsTest {
   }
 
   @Test
+  void mergeMetricsOfDeltaRsMayCountTheMetadataAction() throws IOException {
+    Path table = extractFiles("delta_by_id");
+    deleteVersionChecksums(table);
+    Path commit = getCommit(table, 0);
+    String content = Files.readString(commit);
+    assertThat(content).contains("\"numFiles\":\"2\"", "\"metaData\"");
+    Files.writeString(
+        commit, content.replace("\"numFiles\":\"2\"", "\"num_target_files_added\":3"));
+    assertThat(readTable(table).records()).hasSize(10);
+
+    Files.writeString(
+        commit, content.replace("\"numFiles\":\"2\"", "\"num_target_files_added\":4"));
+    assertThatThrownBy(() -> readTable(table)).hasMessageContaining("operationMetrics");
+  }
+
+  @Test
   void truncatedDeltaCommitFailsItsHadoopChecksum() throws IOException {
     Path table = extractFiles("delta_by_id");
     deleteVersionChecksums(table);

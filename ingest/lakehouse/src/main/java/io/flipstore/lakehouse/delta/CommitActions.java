@@ -24,6 +24,7 @@ final class CommitActions {
   private long addCount;
   private long removeCount;
   private long changeFileCount;
+  private long metadataCount;
   private long addedRowCount;
 
   private CommitActions() {}
@@ -56,7 +57,10 @@ final class CommitActions {
                     "numFilesAdded",
                     "numRestoredFile"));
     // A writer without a separate metric for change data files may count them as added files.
-    return addCount + (metrics.has("numAddedChangeFiles") ? 0 : changeFileCount) < expectedCount;
+    long changeCount = metrics.has("numAddedChangeFiles") ? 0 : changeFileCount;
+    // A MERGE of delta-rs that changes the schema counts its metaData action as an added file.
+    long schemaCount = metrics.has("num_target_files_added") ? metadataCount : 0;
+    return addCount + changeCount + schemaCount < expectedCount;
   }
 
   boolean lacksRemoveActions() {
@@ -83,6 +87,8 @@ final class CommitActions {
       removeCount++;
     } else if (action.hasNonNull("cdc")) {
       changeFileCount++;
+    } else if (action.hasNonNull("metaData")) {
+      metadataCount++;
     }
   }
 

@@ -73,6 +73,7 @@ class FailoverTest {
     FlipstoreClient client = cluster.connectClient(builder -> builder.minHedgeDelay(hedgeDelay));
     cluster.waitForConnections(client);
     Set<String> preferredKeys = recordKeys(preferred);
+    Set<String> otherLocalKeys = recordKeys(cluster.servers.get(1));
     Set<String> crossZoneKeys = recordKeys(cluster.servers.get(2));
     preferred.isUnresponsive = true;
     Set<String> lateKeys = new HashSet<>();
@@ -89,6 +90,7 @@ class FailoverTest {
     assertThat(client.getMetrics().hedgeCount()).isPositive();
     assertThat(preferred.lookupCount.get()).isLessThan(10);
     assertThat(lateKeys).containsAll(crossZoneKeys);
+    waitUntil(() -> otherLocalKeys.containsAll(crossZoneKeys));
   }
 
   @Test

@@ -146,3 +146,7 @@ Half, 90% and all of the servers had downloaded after 44, 50 and 54 s, against 8
 The leader marked a running server as unavailable 8 times, against 31 times among the 102. The fixed cost of a process is now the obstacle: 17 JVMs take a tenth of a machine for heartbeats, routing and probes, and each compiles the download path for itself.
 
 The third cause is addressed [since](straggler-threshold.md#a-slow-start-that-many-servers-share).
+
+## Question for the eighth, a twentieth of the fleet
+The remaining budget is eight core-hours, and a minute at full size costs as much. So the release cannot run at full size. One question still needs virtual machines, because only they can lose unsynced writes.
+15. Installed from its tarball, does the release complete one swap through a power loss, a paused machine, a lost leader and a zone that is cut off, with no failed or wrong lookup?

@@ -150,3 +150,5 @@ The third cause is addressed [since](straggler-threshold.md#a-slow-start-that-ma
 ## Question for the eighth, a twentieth of the fleet
 The remaining budget is eight core-hours, and a minute at full size costs as much. So the release cannot run at full size. One question still needs virtual machines, because only they can lose unsynced writes.
 15. Installed from its tarball, does the release complete one swap through a power loss, a paused machine, a lost leader and a zone that is cut off, with no failed or wrong lookup?
+
+It does: [the table](where-the-time-goes.md#6ac1fa89-the-release-at-a-twentieth-of-the-size-with-four-faults-in-one-swap). The time that was left went to a rolling restart, which no earlier run had completed.

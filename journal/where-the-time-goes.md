@@ -442,3 +442,44 @@ The limit is 66 GB at 3.9 GB/s, which scales the earlier bucket's 6.5 GB/s to ni
 3. **Hedges and ejections explain two thirds of the cross-zone traffic.** A second measurement with `min_hedge_delay=40ms` had 0.9% in place of 2.9%, and a typical p99 of 58 ms in place of 47. It also had the cache off and a shorter warm-up.
    So on these machines the goal of 1% costs tail latency, and the default stays.
 4. **A client starts in 1.8 to 2.0 s**, alone in a new JVM on a nearly idle machine. It loads 4,500 classes: 0.3 s go to its YAML settings, 0.5 to the TLS context and Netty, 0.5 to the first handshake, and 0.6 to the routing and the warm-up. The goal of 1 s needs a class archive, which a library cannot impose.
+
+### The p99 of each window
+These are the points of the README's plot, in ms, for windows of 10 s from the first steady one. The echo's six windows had 35 to 82.
+
+| Clients' zone | p99 |
+|---|---|
+| a | 68 83 66 79 75 82 56 37 35 227 33 39 44 328 40 39 191 134 |
+| b | 58 62 47 80 112 146 94 75 51 259 58 63 108 208 55 100 163 170 |
+| c | 60 50 77 70 94 96 103 75 74 416 103 60 99 165 73 49 114 106 |
+
+## 6ac1fa89: the release, at a twentieth of the size, with four faults in one swap
+
+**This is not a full-size run**; the budget did not allow one. It is `full-size` with 18 servers on six two-core machines, one two-core machine for the bucket, 100 million keys, 102 clients and 25,000 lookups/s.
+Nodes and clients came from the tarball. One run, with steal times of 1 to 9% on the servers and 7 to 17% on the clients. **None of 5.1 million lookups failed, and none was wrong.**
+
+The power loss dropped the unsynced writes of half of zone b, whose servers were started 5 s later. Half of zone a was paused for 6 s. Zone c was cut off for 25 s, with its clients and its coordinator.
+The power loss also ended that machine's runner, so the result is marked incomplete and lacks its CPU samples.
+
+| Period | Typical p50 / p90 / p99, ms | Worst zone and window, p99 | Cross-zone | Server machines idle |
+|---|---|---|---|---|
+| Echo | 1.86 / 3.14 / 5.70 | 18.8 | | 66% |
+| Start, 30 s | 2.72 / 5.47 / 10.4 | 14.7 | 0.7% | 53% |
+| Steady, 30 s | 2.37 / 4.42 / 8.19 | 16.3 | 0.1% | 54% |
+| The swap outside the faults, 80 s | 3.49 / 7.42 / 16.4 | 36.6 | 3.5% | 40% |
+| Power loss, 20 s | 4.64 / 11.5 / 27.0 | 42.5 | 18% | 17% |
+| A machine paused, 10 s | 6.78 / 24.7 / 76.8 | 83.5 | 25% | 18% |
+| The leader killed, 10 s | 3.10 / 8.19 / 20.6 | 27.4 | 6.1% | 20% |
+| A zone cut off, 30 s | 4.16 / 9.98 / 25.0 | 35.6 | 5.5% | 30% |
+
+**The swap took 144 s, against a limit of about 71**: 15.3 GB at 215 MB/s, which scales a four-core bucket machine's rate to two cores.
+
+| Seconds from the publish | Half | 90% | Last |
+|---|---|---|---|
+| Downloaded (18 servers) | 108 | 139 | 139 |
+| Live (20 tables) | 105 | 133 | 143 |
+
+Up to the 90%, the servers' machines spent 18% in the loops, 8% in transfers, 4% in compilers, 10% in the rest of the JVMs and 23% outside them, with 0.4% iowait, 4% steal time and 30% idle time.
+**The last three servers were those that lost power.** Each downloaded 1.4 to 1.5 GB in place of 0.85, and the fleet 19.6 GB in place of 15.3. Both halves of zone b downloaded more, so the leader probably moved copies away and back. That was not examined.
+
+A second measurement, with the client cache off, restarted a zone's six servers one by one in 90 s. None of 4.0 million lookups failed.
+The typical p99 went from 5.8 to 7.7 ms, which is 1.34 times against a goal of 1.25. The worst window had 14.5 ms, against 11.7 in steady state.

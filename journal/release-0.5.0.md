@@ -1,6 +1,18 @@
 # The last measurements and checks of 0.5.0
 
-Each comparison alternated e95a4f1a (0.4.0) and the named commit three times, on a quiet virtual machine with 32 AMD EPYC cores. Both used the newer load generator. No answer was wrong.
+Each comparison alternated e95a4f1a (0.4.0) and the named commit three times, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Both used the newer load generator. No answer was wrong.
+
+## Nine servers and 2,001 clients (6ac1fa89)
+The command is in [performance.md](../docs/reference/performance.md#one-quiet-machine). Latencies are the p99 of the worst zone and 10 s, in ms, and failures include the warm-up.
+
+| Swap | Release | Highest steal time, % | Steady | Swap | Server killed | Failed | Swap's seconds |
+|---|---|---|---|---|---|---|---|
+| Full | 0.4.0 | 25, 17, 0 | 422, 158, 7.1 | 680, 852, 200 | 403, 481, 119 | 91,809; 8,004; 1 | 21, 21, 18 |
+| | 0.5.0 | 31, 11, 0 | 29, 5.3, 4.1 | 115, 20, 25 | 25, 104, 27 | 0; 0; 0 | 30, 28, 29 |
+| Patched, client cache off | 0.4.0 | 10, 5, 0 | 362, 7.8, 4.1 | 618, 733, 293 | 244, 233, 274 | 98,626; 4,486; 336 | 20, 16, 14 |
+| | 0.5.0 | 3, 0, 0 | 6.4, 3.7, 3.0 | 22, 16, 105 | 42, 37, 24 | 0; 0; 0 | 17, 20, 20 |
+
+**No lookup failed, and the swap's p99 is lower in every pair, but 5 ms is missed in every swap and kill.** Five of the six swaps took longer, by 23 to 61%. The [causes of the peaks](swap-tail-causes.md) were not examined again.
 
 ## Peers (070c969d)
 `compare-peers` with `DISK_KEYS=10000000 ROUNDS=1 DURATION=3s`, each server pinned to one core and the generator to eight others. 0.4.0 used TLS, and 0.5.0 datagrams.
@@ -43,7 +55,8 @@ Sending large batches over TCP would bring back the mesh of connections for such
 | Check | Commit | Result |
 |---|---|---|
 | `bin/promise-check` on the installed tarball, with the upgrades from 0.4.0 | 6ac1fa89 | 147 of 147 passed |
-| [The independent check](promise-check-0.5.0.md) | e85038e0 | No violation |
+| [The independent check](promise-check-0.5.0.md) | e85038e0, and three of its seven scenarios on 6ac1fa89 | No violation. In the second run, beside other tests, 117 lookups failed while its recorders started |
+| [The testers' reproductions](reproductions.md), six at a time | 6ac1fa89 | 120 of 123 passed. `followup-k14` and `operator-k9` are documented, and the client cache answers `clients-10` |
 | [100,000 new seeds](simulation.md) | 3e10c055 | No violation of P1 to P4 |
 | The integration tests, in random order on 11 cores | Three commits | 269 tests each, and none failed |
 
